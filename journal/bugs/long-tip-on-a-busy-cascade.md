@@ -33,4 +33,4 @@ load, a tip waits up to 2 s longer, in a larger batch.
 **Tests.** `batches_are_3500_ms_apart_at_every_load`,
 `default_page_interval_leaves_150_of_200_candidates_and_the_controls_do_not`, and
 `refused_handshakes_slow_a_page_only_if_the_gateways_report_an_overload`. For held packets,
-`crates/qmix-client/tests/source/tracing_risk.rs` and `test_later_part_is_held_until_the_source_chooses_to_send_it`.
+`crates/qmix-client/tests/source/tracing_risk.rs` and `test_long_tip_is_held_until_the_source_chooses_to_send_it`.

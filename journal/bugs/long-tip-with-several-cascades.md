@@ -31,5 +31,5 @@ new cascade's version spreads, its first batches lack the pages that do not have
 
 **Tests.** `each_slot_has_a_packet_for_each_of_four_active_cascades`,
 `directory_is_a_risk_with_a_longer_interval_or_a_fifth_active_cascade`, and for five cascades
-`test_later_part_is_held_until_the_source_chooses_to_send_it`. That the crowd is missing there:
+`test_long_tip_is_held_until_the_source_chooses_to_send_it`. That the crowd is missing there:
 `known_issue_follow_up_is_held_for_lack_of_a_crowd_with_five_active_cascades`.

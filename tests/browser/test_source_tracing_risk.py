@@ -8,7 +8,7 @@ from ..conftest import StartServer, run_until_ready
 from .source_page import fill_form, start_source
 
 
-def test_later_part_is_held_until_the_source_chooses_to_send_it(
+def test_long_tip_is_held_until_the_source_chooses_to_send_it(
     page: Page, start_server: StartServer, tmp_path: Path
 ) -> None:
     network, options = tmp_path / "devnet", ["--cascades", "5", "--groups", "1"]
@@ -18,6 +18,6 @@ def test_later_part_is_held_until_the_source_chooses_to_send_it(
         fill_form(page, "newsroom-0", "x" * 3000)
         page.get_by_role("button", name="Send tip").click()
         expect(page.locator("#tips .badge")).to_have_text("Held back")
-        expect(page.locator("#tips")).to_contain_text("Part 2 of 2: Not sent, because")
+        expect(page.locator("#tips")).to_contain_text("Part 1 of 2: Not sent, because")
         page.get_by_role("button", name="Send it anyway").click()
         expect(page.locator("#tips .badge")).to_have_text("Saved")

@@ -23,7 +23,7 @@ pub enum TipState {
     Queued,
     /// Like `Queued`, after the network refused the tip's last slot.
     Refused(String),
-    /// The tip's next packet can be linked to an earlier one. It waits until the risk ends, or for
+    /// The tip's next packet can be linked to another one. It waits until the risk ends, or for
     /// [`super::Scheduler::accept_tracing_risk`].
     Traceable(TracingRisk),
     /// A packet of the tip may have been posted, and has no receipt yet.
@@ -47,6 +47,11 @@ pub enum TipState {
 pub struct TipStatus {
     /// The tip's identifier, or the name of an earlier run's outbox entry.
     pub id: TipId,
+    /// Stays the same in later runs, and differs for each tip.
+    #[serde(with = "hex")]
+    pub entry_name: EntryName,
+    /// The number of queued tips that take a slot before this one. `None` unless it waits for a slot.
+    pub queue_index: Option<usize>,
     /// Increases with each tip, and stays the same in later runs.
     pub number: u32,
     /// `None` for a tip of an earlier run.
@@ -74,7 +79,7 @@ pub struct SchedulerStatus {
     pub tip_interval_seconds: Option<f64>,
     /// The interval is longer than configured, because of an overload.
     pub is_slowed: bool,
-    /// While there is one, a tip's later parts and follow-ups wait.
+    /// While there is one, long tips and follow-ups wait.
     pub tracing_risk: Option<TracingRisk>,
     /// The number of stored tips that this scheduler does not send, because they require a proxy.
     pub proxy_tip_count: usize,
@@ -109,12 +114,13 @@ impl Job {
     }
 
     /// Returns whether the next packet waits during a [`TracingRisk`]. The outbox does not record
-    /// whether a tip is a follow-up, so each one of an earlier run may be.
+    /// whether a tip is a follow-up, so each one of an earlier run may be. The first part of a long
+    /// tip waits too, since it cannot be taken back if the user then declines to send the others.
     pub fn is_held_by_risk(&self) -> bool {
         let submission = &self.claim.submission;
         let may_be_follow_up = (submission.tip.as_ref())
             .is_none_or(|tip| tip.thread.as_ref().is_some_and(|thread| thread.is_follow_up));
-        !self.accepts_tracing_risk && (may_be_follow_up || submission.count_parts().0 > 0)
+        !self.accepts_tracing_risk && (may_be_follow_up || submission.count_parts().1 > 1)
     }
 }
 
@@ -176,9 +182,18 @@ impl JobQueues {
             let (id, mailbox) = (job.id, job.mailbox.clone());
             let Submission { number, is_unreported, .. } = job.claim.submission;
             self.max_number = self.max_number.max(number);
-            let status =
-                TipStatus { id, number, mailbox, kind, progress, has_packet, is_unreported, state };
-            self.status.tips.push(status);
+            self.status.tips.push(TipStatus {
+                id,
+                entry_name: job.claim.entry.name,
+                queue_index: None,
+                number,
+                mailbox,
+                kind,
+                progress,
+                has_packet,
+                is_unreported,
+                state,
+            });
         }
     }
 
@@ -215,6 +230,8 @@ impl JobQueues {
     pub fn build_status(&self) -> SchedulerStatus {
         let mut status = self.status.clone();
         for tip in &mut status.tips {
+            let mut due_jobs = self.queued.iter().filter(|job| !self.is_held(job));
+            tip.queue_index = due_jobs.position(|job| job.id == tip.id);
             if self.running.iter().any(|item| item.id == tip.id && item.post_gate.is_posted()) {
                 tip.state = TipState::Pending;
             } else if let Some(risk) = self.status.tracing_risk
@@ -235,10 +252,13 @@ impl JobQueues {
         status
     }
 
+    fn is_held(&self, job: &Job) -> bool {
+        self.status.tracing_risk.is_some() && job.is_held_by_risk()
+    }
+
     /// Removes the first queued tip that may take a slot now.
     pub fn take_due_tip(&mut self) -> Option<Job> {
-        let is_held = |job: &Job| self.status.tracing_risk.is_some() && job.is_held_by_risk();
-        let index = self.queued.iter().position(|job| !is_held(job))?;
+        let index = self.queued.iter().position(|job| !self.is_held(job))?;
         (self.next_tip_time <= Some(Instant::now())).then(|| self.queued.remove(index))?
     }
 

@@ -80,7 +80,7 @@ pub use scheduler::Scheduler;
 pub use submission::{ContentKind, Packet, Saved};
 pub use thread::Thread;
 pub use timing::Timing;
-pub use tip::{MAX_TEXT_BYTES, Tip};
+pub use tip::{MAX_TEXT_BYTES, Tip, TipIdentifiers};
 pub use tracing_risk::TracingRisk;
 
 use crate::config::ClientConfig;

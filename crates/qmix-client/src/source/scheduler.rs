@@ -30,8 +30,8 @@ use super::submission::Submission;
 use super::thread::check_replies;
 use super::tracing_risk::{OVERLOAD_INTERVAL_COUNT, TracingRisk, list_covered_cascades};
 use super::{
-    ClaimedEntry, ContentKind, CoverMode, InputError, MAX_TEXT_BYTES, Outbox, OutboxScan, Pacing,
-    RefusalError, SendError, Source, Thread, Tip,
+    ClaimedEntry, ContentKind, CoverMode, InputError, MAX_TEXT_BYTES, Outbox, OutboxEntry,
+    OutboxScan, Pacing, RefusalError, SendError, Source, Thread, Tip, TipIdentifiers,
 };
 use crate::files::FileError;
 use crate::threads::run_blocking;
@@ -180,11 +180,18 @@ impl Scheduler {
     /// Returns its identifier, or that of an equal tip of this run that still waits for its receipt.
     /// Any other equal tip in the outbox, or one that this run has saved, is an error.
     pub async fn enqueue_tip(&self, tip: Tip) -> Result<TipId, SendError> {
+        self.enqueue_entry(tip, rand::random()).await
+    }
+
+    async fn enqueue_entry(&self, tip: Tip, name: EntryName) -> Result<TipId, SendError> {
         let view = self.source.network.get_view();
         view.find_mailbox(&tip.mailbox)?;
         let mut fingerprints = self.fingerprints.lock().await;
         let (statuses, thread_id) =
             (self.get_status().tips, Some(tip.thread.as_ref().map(|item| item.id)));
+        if let Some(status) = statuses.iter().find(|status| status.entry_name == name) {
+            return Ok(status.id);
+        }
         for listed in fingerprints.iter().filter(|item| item.fingerprint.recover_id(&tip).is_some())
         {
             let Some(status) = statuses.iter().find(|item| item.id == listed.id) else { continue };
@@ -204,12 +211,14 @@ impl Scheduler {
         let attempt_check = run_blocking(move || check_no_attempt(&outbox, &copy)).await;
         let (stored_entries, _) = self.outbox.read_entries(view.directory.network)?;
         self.check_not_stored(&tip, &stored_entries).and(attempt_check)?;
+        // Without its text, another process's entry has no fingerprint.
+        let entry = OutboxEntry::acquire(&self.outbox, name, view.directory.network, true)?;
+        let entry = entry.filter(|entry| !entry.path.exists()).ok_or(InputError::ForeignTip)?;
         let number = self.find_next_number(&stored_entries);
         let (id, fingerprint) = (tip.id, Fingerprint::new(&tip));
         fingerprints.push(ListedTip { id, fingerprint: fingerprint.clone(), thread_id });
         let fingerprint = self.outbox.keeps_text().then_some(fingerprint);
         let mut submission = Submission { number, fingerprint, ..Submission::from_tip(tip) };
-        let entry = self.outbox.create_entry(view.directory.network, true)?;
         if let Err(error) = self.source.store_submission(&mut submission, &entry).await {
             entry.remove().await?;
             return Err(error);
@@ -254,15 +263,27 @@ impl Scheduler {
         text: String,
         thread: Option<Thread>,
     ) -> Result<TipId, SendError> {
+        self.enqueue_text_as(TipIdentifiers::generate(), mailbox, text, thread).await
+    }
+
+    /// Like [`Self::enqueue_text`], but idempotent: if a tip with `entry_name` is listed, in any
+    /// state and from any run, it returns that tip's [`super::TipStatus::id`].
+    pub async fn enqueue_text_as(
+        &self,
+        TipIdentifiers { tip_id, entry_name }: TipIdentifiers,
+        mailbox: String,
+        text: String,
+        thread: Option<Thread>,
+    ) -> Result<TipId, SendError> {
         let view = self.source.network.get_view();
         let limit = self.get_text_limit(view.find_mailbox(&mailbox)?, thread.is_some())?;
         if !(1..=limit).contains(&text.len()) {
             return Err(InputError::TextLength { length: text.len(), limit }.into());
         }
-        let mut tip = Tip::new_unchecked(mailbox, text.into());
+        let mut tip = Tip::new_unchecked(mailbox, text.into()).with_id(tip_id);
         tip.check_no_passphrase()?;
         tip.thread = thread;
-        self.enqueue_tip(tip).await
+        self.enqueue_entry(tip, entry_name).await
     }
 
     /// Parts need an outbox that stores them. With `has_thread`, it fails unless `mailbox` can reply.

@@ -6,10 +6,28 @@ use qmix_crypto::{MAX_LISTED_PART_BYTES, MAX_PART_BYTES, MAX_TIP_BYTES, TipId};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
 
+use super::outbox_entry::EntryName;
 use super::{InputError, Passphrase, Thread};
 
 /// The longest text, which travels in several parts.
 pub const MAX_TEXT_BYTES: usize = 16 << 10;
+
+/// The random identifiers of a tip. A caller that chooses them can find the tip in any later run,
+/// and can repeat a submission whose result it has not received.
+#[derive(Clone, Copy, Deserialize)]
+pub struct TipIdentifiers {
+    /// The newsroom stores equal tips with one `tip_id` once. The outbox never holds it in the clear.
+    pub tip_id: TipId,
+    /// The name of the tip's outbox entry. It is never sent.
+    #[serde(with = "hex")]
+    pub entry_name: EntryName,
+}
+
+impl TipIdentifiers {
+    pub fn generate() -> Self {
+        Self { tip_id: TipId(rand::random()), entry_name: rand::random() }
+    }
+}
 
 /// A message for one mailbox. Its body is erased when it is dropped.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]

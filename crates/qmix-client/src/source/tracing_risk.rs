@@ -1,5 +1,5 @@
 //! When open pages miss batches, so that two packets of one author narrow the author down. The page
-//! then holds a tip's later parts and follow-ups. See `qmix-lab open-pages` for the intervals.
+//! then holds long tips and follow-ups. See `qmix-lab open-pages` for the intervals.
 
 use std::time::Duration;
 

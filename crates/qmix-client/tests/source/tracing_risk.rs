@@ -16,7 +16,7 @@ const INTERVAL: CoverMode = CoverMode::Fixed(Duration::from_millis(100));
 const HELD: TipState = TipState::Traceable(TracingRisk::Overload);
 
 #[tokio::test]
-async fn later_part_waits_during_an_overload() {
+async fn long_tip_waits_before_its_first_part_during_an_overload() {
     let network = MockNetwork::start(&[]).await;
     network.lock_state().min_stamp_level = 1;
     let scheduler = create_scheduler(&network, INTERVAL).await;
@@ -26,7 +26,21 @@ async fn later_part_waits_during_an_overload() {
         wait_until(|| list_states(&scheduler) == [HELD]).await;
     };
     scheduler.run(steps).await;
-    assert_eq!(scheduler.get_status().tips[0].progress, (1, 2));
+    assert_eq!(scheduler.get_status().tips[0].progress, (0, 2));
+    assert_eq!(network.deliver_parts().len(), 0);
+}
+
+#[tokio::test]
+async fn later_part_waits_during_an_overload() {
+    let network = MockNetwork::start(&[]).await;
+    let scheduler = create_scheduler(&network, INTERVAL).await;
+    scheduler.enqueue_text(MAILBOX.into(), "x".repeat(16_000), None).await.unwrap();
+    let steps = async {
+        wait_until(|| scheduler.get_status().tips[0].progress.0 > 0).await;
+        network.lock_state().min_stamp_level = 1;
+        wait_until(|| list_states(&scheduler) == [HELD]).await;
+    };
+    scheduler.run(steps).await;
 }
 
 #[tokio::test]

@@ -3,13 +3,17 @@
 use std::fs;
 use std::time::Duration;
 
-use qmix_client::source::{CoverMode, RefusalError, Scheduler, SendError, Timing, TipState};
+use qmix_client::source::{
+    CoverMode, RefusalError, Scheduler, SendError, Timing, TipIdentifiers, TipState,
+};
 use qmix_crypto::MailboxSecret;
 use qmix_protocol::Epoch;
 use qmix_protocol::directory::MailboxState;
 use tokio::time::sleep;
 
-use crate::mock::{Behavior, MAILBOX, MockNetwork, TIMEOUT, UNHEDGED, create_tip, wait_until};
+use crate::mock::{
+    Behavior, MAILBOX, MockNetwork, TEXT, TIMEOUT, UNHEDGED, create_tip, wait_until,
+};
 use crate::outbox::{leave_pending_tip, resume_only_entry};
 use crate::outbox_recovery::find_entry_path;
 use crate::scheduler::{LONG_INTERVAL, SHORT_INTERVAL, create_scheduler, list_states};
@@ -57,6 +61,23 @@ async fn tip_whose_discard_fails_stays_listed_and_is_deleted_later() {
     };
     scheduler.run(steps).await;
     assert!(network.read_outbox_files().is_empty());
+}
+
+#[tokio::test]
+async fn submission_with_the_same_identifiers_is_one_tip_in_every_run() {
+    let (network, identifiers) = (MockNetwork::start(&[]).await, TipIdentifiers::generate());
+    let submit_text = async |scheduler: &Scheduler| {
+        scheduler.enqueue_text_as(identifiers, MAILBOX.into(), TEXT.into(), None).await.unwrap();
+        let names = Vec::from_iter(scheduler.get_status().tips.iter().map(|tip| tip.entry_name));
+        assert_eq!(names, [identifiers.entry_name]);
+    };
+    submit_text(&create_scheduler(&network, LONG_INTERVAL).await).await;
+    let scheduler = create_scheduler(&network, CoverMode::Off).await;
+    submit_text(&scheduler).await;
+    run_until_saved(&scheduler).await;
+    submit_text(&scheduler).await;
+    assert_eq!(list_states(&scheduler), [TipState::Saved]);
+    assert_eq!(network.deliver_tips(), [(identifiers.tip_id, TEXT.into())]);
 }
 
 #[tokio::test]
