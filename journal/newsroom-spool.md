@@ -113,5 +113,5 @@ batches of 1,000 entries: the median and range of 5 runs over loopback, on 4 cor
 | All | 3.55 s (3.37–3.57) | 0.79 s (0.42–0.90) | 0.89 s (0.69–1.12) |
 
 ```sh
-cargo test -p qmix-client --test newsroom timing::measure_ -- --ignored --nocapture --test-threads 1
+cargo test -p qmix-newsroom --test newsroom timing::measure_ -- --ignored --nocapture --test-threads 1
 ```

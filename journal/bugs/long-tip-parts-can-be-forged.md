@@ -12,7 +12,7 @@
 - **Cost:** A part holds 1,838 bytes instead of 2,014, and the longest tip still has 9. Older newsrooms ignore the
   padding. The thief of the old key can confirm a guess of a whole later part, and can still forge parts for a source of
   release 0.3, which sends nothing that the thief lacks.
-- **Test:** the tests in `crates/qmix-client/tests/newsroom/forged_parts.rs`, and
+- **Test:** the tests in `crates/qmix-newsroom/tests/newsroom/forged_parts.rs`, and
   `every_part_of_a_long_tip_has_the_same_manifest`.
 - **Check:** A checker found that a tip changed its `tip_id` when a part with a manifest joined one without. It now keeps
   it. See also `printed-long-tip-changes-its-id.md`.

@@ -248,7 +248,7 @@ def test_inbox_of_an_earlier_format_is_readable_on_a_full_disk(tmp_path: Path) -
 
 
 def test_inbox_opens_if_only_its_log_has_room_for_the_conversion(tmp_path: Path) -> None:
-    sample = REPOSITORY / "crates/qmix-client/tests/newsroom/samples/inbox-v4/inbox"
+    sample = REPOSITORY / "crates/qmix-newsroom/tests/newsroom/samples/inbox-v4/inbox"
     byte_count = (tmp_path / "inbox").write_bytes(sample.read_bytes())
     for _ in range(2):
         result = run_command("list", "--store", tmp_path / "inbox", max_file_bytes=byte_count)
@@ -266,7 +266,7 @@ def has_room_for_reserve_after_upgrade(directory: Path) -> bool:
 
 
 def test_upgrade_of_a_large_inbox_leaves_room_for_the_reserve(tmp_path: Path) -> None:
-    sample = REPOSITORY / "crates/qmix-client/tests/newsroom/samples/inbox-v4/inbox"
+    sample = REPOSITORY / "crates/qmix-newsroom/tests/newsroom/samples/inbox-v4/inbox"
     (tmp_path / "inbox").write_bytes(sample.read_bytes())
     insert_tips(tmp_path / "inbox", ["tip"] * 20_000)
     assert has_room_for_reserve_after_upgrade(tmp_path)

@@ -1,4 +1,4 @@
-//! Source and newsroom clients of qmix.
+//! Connections, the directory download, replies and the source client of qmix.
 
 // These macros panic on a full or closed stream.
 #![deny(clippy::print_stdout, clippy::print_stderr)]
@@ -11,11 +11,9 @@ pub mod directory;
 pub mod embedded;
 pub mod files;
 pub mod happy_eyeballs;
-#[cfg(unix)]
-pub mod newsroom;
 pub mod replies;
 pub mod shutdown;
 pub mod source;
 pub mod stamp;
-mod threads;
+pub mod threads;
 pub mod tls;

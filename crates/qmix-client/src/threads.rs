@@ -7,9 +7,7 @@ use tokio::sync::Semaphore;
 static COMPUTATION_PERMITS: Semaphore = Semaphore::const_new(32);
 
 /// Runs `function` on Tokio's threads for blocking calls, and propagates its panic.
-pub(crate) async fn run_blocking<T: Send + 'static>(
-    function: impl FnOnce() -> T + Send + 'static,
-) -> T {
+pub async fn run_blocking<T: Send + 'static>(function: impl FnOnce() -> T + Send + 'static) -> T {
     match tokio::task::spawn_blocking(function).await {
         Ok(result) => result,
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
@@ -19,7 +17,7 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
 }
 
 /// Runs `function` on the rayon pool, so that it does not block an async thread.
-pub(crate) async fn run_computation<T: Send + 'static>(
+pub async fn run_computation<T: Send + 'static>(
     function: impl FnOnce() -> T + Send + 'static,
 ) -> T {
     let _permit = COMPUTATION_PERMITS.acquire().await.expect("the semaphore is never closed");

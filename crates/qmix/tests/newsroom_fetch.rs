@@ -14,8 +14,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fast_socks5::server::{Socks5ServerProtocol, run_tcp_proxy};
-use qmix_client::newsroom::Inbox;
 use qmix_crypto::TipId;
+use qmix_newsroom::Inbox;
 use qmix_protocol::context::encode;
 use qmix_protocol::{BatchNumber, CascadeId};
 use rustix::process::Signal;

@@ -5,11 +5,11 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 
-use qmix_client::newsroom::{
+use qmix_crypto::TipId;
+use qmix_newsroom::{
     Inbox, KeyFormatError, NewsroomError, NewsroomKey, NewsroomPublicKey, Passphrase, StoredTip,
     TipFilter,
 };
-use qmix_crypto::TipId;
 use qmix_protocol::{BatchNumber, CascadeId};
 use rand::prelude::*;
 use tempfile::TempDir;

@@ -142,7 +142,7 @@ impl DirectoryLoader {
     }
 
     /// Like [`Self::load`], but logs the warning instead of returning it.
-    pub(crate) async fn load_and_log_warning(&self) -> Result<Arc<Directory>, LoadError> {
+    pub async fn load_and_log_warning(&self) -> Result<Arc<Directory>, LoadError> {
         let LoadedDirectory { directory, warning } = self.load().await?;
         if let Some(warning) = warning {
             tracing::warn!("using directory version {}: {warning}", directory.version);

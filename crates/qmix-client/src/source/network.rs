@@ -144,7 +144,7 @@ impl Network {
 
 impl Source {
     /// Like [`Self::get_directory`], after polling the mirror.
-    pub(crate) async fn refresh_directory(&self) -> Arc<Directory> {
+    pub async fn refresh_directory(&self) -> Arc<Directory> {
         self.network.refresh(Duration::ZERO).await;
         self.get_directory()
     }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use qmix_client::newsroom::{ExitNetwork, Follower, Inbox};
 use qmix_client::source::Source;
+use qmix_newsroom::{ExitNetwork, Follower, Inbox};
 use rayon::prelude::*;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
-use qmix_client::newsroom::StoredTip;
 use qmix_client::source::{Saved, SendError};
+use qmix_newsroom::StoredTip;
 use qmix_protocol::api::Receipt;
 
 use super::agent::Agent;

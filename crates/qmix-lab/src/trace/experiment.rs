@@ -10,10 +10,10 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use qmix::devnet::{Devnet, NetworkSpec, RelayProcess, get_mailbox_name, process};
 use qmix_client::connection::Connection;
-use qmix_client::newsroom::{ExitNetwork, Follower, Inbox};
 use qmix_client::source::{Outbox, Saved, Source, Tip};
 use qmix_crypto::packet::SelectorRanges;
 use qmix_crypto::{EnvelopeKeys, MAX_TIP_BYTES, TipId};
+use qmix_newsroom::{ExitNetwork, Follower, Inbox};
 use qmix_protocol::{CascadeId, Epoch};
 use tokio::time::{Instant, sleep, timeout};
 

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use qmix::devnet::get_mailbox_name;
 use qmix_client::connection::{Connection, ConnectionError};
-use qmix_client::newsroom::{
+use qmix_client::source::{Outbox, Source, Tip};
+use qmix_crypto::TipId;
+use qmix_newsroom::{
     ExitNetwork, Follower, Inbox, NewsroomError, NewsroomKey, TipFilter, restore_backup,
     write_backup,
 };
-use qmix_client::source::{Outbox, Source, Tip};
-use qmix_crypto::TipId;
 use qmix_protocol::{BatchNumber, CascadeId};
 use tempfile::TempDir;
 use tokio::io::AsyncWriteExt;

@@ -9,7 +9,7 @@ use qmix::devnet::RelayId;
 use qmix_client::config::ClientConfig;
 use qmix_client::connection::Connection;
 use qmix_client::files::read_toml;
-use qmix_client::newsroom::{NewsroomKey, NewsroomPublicKey};
+use qmix_newsroom::{NewsroomKey, NewsroomPublicKey};
 use qmix_protocol::blob::{Blob, BlobId};
 use qmix_protocol::directory::{Parameters, SignedDirectory};
 use qmix_protocol::driver::{RecordKey, Secrets, Table};

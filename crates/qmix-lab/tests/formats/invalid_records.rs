@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use qmix::devnet::{NetworkSpec, RelayId, get_mailbox_name, wait_until_accepting};
 use qmix_client::config::ClientConfig;
-use qmix_client::newsroom::{ExitNetwork, Follower, Inbox};
 use qmix_client::source::{Source, Tip};
 use qmix_crypto::Digest;
+use qmix_newsroom::{ExitNetwork, Follower, Inbox};
 use qmix_protocol::BatchNumber;
 use qmix_protocol::blob::BlobId;
 use qmix_protocol::driver::{RecordKey, Table};

@@ -8,11 +8,11 @@ use std::fs;
 
 use qmix::devnet::{RelayFile, get_mailbox_name, wait_until_accepting};
 use qmix_client::connection::Connection;
-use qmix_client::newsroom::{ExitNetwork, Follower, Inbox};
 use qmix_client::source::{Source, Tip};
 use qmix_lab::runner::machines::Placement;
 use qmix_lab::scenario::Scenario;
 use qmix_lab::workload::Workload;
+use qmix_newsroom::{ExitNetwork, Follower, Inbox};
 use qmix_protocol::directory::RelayDescriptor;
 use qmix_relay::{Environment, Relay};
 use tempfile::TempDir;

@@ -1,7 +1,7 @@
 //! State that would give away a closed epoch to whoever seizes a machine later.
 
-use qmix_client::newsroom::Inbox;
 use qmix_crypto::TipId;
+use qmix_newsroom::Inbox;
 use qmix_protocol::context::Context;
 use qmix_protocol::{BatchNumber, CascadeId, Time};
 use rand::{Rng, SeedableRng};

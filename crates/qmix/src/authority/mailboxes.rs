@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 
 use anyhow::{Context, Result, ensure};
-use qmix_client::newsroom::NewsroomPublicKey;
+use qmix_newsroom::NewsroomPublicKey;
 use qmix_protocol::directory::{Directory, Mailbox, MailboxState, compute_skeletons};
 use qmix_protocol::ids::BucketIndex;
 

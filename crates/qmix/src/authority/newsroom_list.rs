@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::StringRecord;
 use qmix_client::files::read_text;
-use qmix_client::newsroom::NewsroomPublicKey;
+use qmix_newsroom::NewsroomPublicKey;
 use qmix_protocol::directory::validate_name;
 use unicode_normalization::UnicodeNormalization;
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use qmix_client::newsroom::NewsroomPublicKey;
+use qmix_newsroom::NewsroomPublicKey;
 use qmix_protocol::directory::{
     AuthoritySet, Cascade, CascadeState, Directory, EndedCascade, Mailbox, MailboxState,
     Parameters, RelayDescriptor, RemovedCascade,

@@ -5,9 +5,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use qmix_client::newsroom::{ExitNetwork, Follower, Inbox, StoredTip};
 use qmix_client::source::{SendError, Source, Tip};
 use qmix_crypto::TipId;
+use qmix_newsroom::{ExitNetwork, Follower, Inbox, StoredTip};
 use qmix_relay::process::wait_for_shutdown;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;

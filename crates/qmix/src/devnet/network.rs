@@ -9,9 +9,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use qmix_client::config::{ClientConfig, DirectoryLocation};
 use qmix_client::files::write_public_file;
-use qmix_client::newsroom::NewsroomKey;
 use qmix_crypto::{Digest, IdentitySecret, LayerLayout, hash_value};
 use qmix_netem::LinkSettings;
+use qmix_newsroom::NewsroomKey;
 use qmix_protocol::directory::{
     Authorities, Cascade, CascadeState, Directory, Mailbox, MailboxState, Parameters,
     RelayDescriptor, SignedDirectory,

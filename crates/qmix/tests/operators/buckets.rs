@@ -1,8 +1,8 @@
 //! Assignment of mailboxes to buckets.
 
 use qmix::authority::{DEFAULT_BUCKET_SIZE, Newsroom, add_mailboxes};
-use qmix_client::newsroom::NewsroomKey;
 use qmix_crypto::Digest;
+use qmix_newsroom::NewsroomKey;
 use qmix_protocol::directory::Directory;
 
 /// The popularity is also the name and the key's seed.

@@ -6,8 +6,8 @@ use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
 use qmix_client::connection::Connection;
-use qmix_client::newsroom::{Inbox, NewsroomKey, NewsroomPublicKey, Notice};
 use qmix_crypto::TipId;
+use qmix_newsroom::{Inbox, NewsroomKey, NewsroomPublicKey, Notice};
 use qmix_protocol::api::Health;
 use qmix_protocol::{BatchNumber, CascadeId};
 use rustix::process::Signal;

@@ -1,7 +1,7 @@
 //! Newsroom lists as spreadsheets save them.
 
 use qmix::authority::{Newsroom, parse_newsroom_list, read_newsroom_list};
-use qmix_client::newsroom::NewsroomKey;
+use qmix_newsroom::NewsroomKey;
 
 fn build_newsroom(name: &str, seed: u8, popularity: u64) -> Newsroom {
     Newsroom {

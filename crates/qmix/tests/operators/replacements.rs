@@ -4,9 +4,9 @@ use std::fs;
 use std::time::Instant;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use qmix_client::newsroom::Inbox;
 use qmix_client::replies::post_reply;
 use qmix_client::source::{Passphrase, RefusalError, SendError, Source, Tip};
+use qmix_newsroom::Inbox;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 

@@ -1,10 +1,10 @@
 //! Posts and reads replies on a running network.
 
 use qmix_client::config::ClientConfig;
-use qmix_client::newsroom::NewsroomKey;
 use qmix_client::replies::{Publication, ReplyFeed, check_reply, post_reply};
 use qmix_client::source::Source;
 use qmix_crypto::{ReplySeed, SealedReply};
+use qmix_newsroom::NewsroomKey;
 use qmix_protocol::replies::ReplyFile;
 use tokio::runtime::Runtime;
 

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use qmix_client::config::ClientConfig;
 use qmix_client::connection::Connection;
-use qmix_client::newsroom::NewsroomPublicKey;
 use qmix_client::source::{Outbox, SendError, Source, Tip};
+use qmix_newsroom::NewsroomPublicKey;
 use qmix_protocol::Epoch;
 use qmix_protocol::api::{InclusionQuery, InclusionResponse};
 use rustix::process::Signal;

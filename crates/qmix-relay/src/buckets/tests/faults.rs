@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures_util::future::{Either, select};
 use qmix_client::buckets::{BucketReader, MIN_HEDGE_DELAY};
-use qmix_client::newsroom::{Follower, NewsroomError};
 use qmix_crypto::TipId;
+use qmix_newsroom::{Follower, NewsroomError};
 use qmix_protocol::BatchNumber;
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::PAGE_ENTRY_COUNT;

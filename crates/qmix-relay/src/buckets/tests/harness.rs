@@ -12,10 +12,10 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::post;
 use qmix_client::buckets::{BucketChunk, BucketReader, ExitGroup};
-use qmix_client::newsroom::{ExitNetwork, Follower, Inbox, NewsroomKey};
 use qmix_crypto::{
     BUCKET_ENTRY_BYTES, Digest, IdentitySecret, SealContext, TipId, aggregate_bls, seal_tip,
 };
+use qmix_newsroom::{ExitNetwork, Follower, Inbox, NewsroomKey};
 use qmix_protocol::blob::{Blob, CHUNK_PACKET_COUNT};
 use qmix_protocol::certificate::{BatchCertificate, BatchPosition, BatchStatement};
 use qmix_protocol::committee::{Certificate, MultiSignature, Signer, Statement};

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use qmix_client::buckets::BucketReader;
-use qmix_client::newsroom::{Follower, Inbox};
 use qmix_crypto::{MAX_TIP_BYTES, TipId};
+use qmix_newsroom::{Follower, Inbox};
 use qmix_protocol::BatchNumber;
 use qmix_protocol::ids::BucketIndex;
 use tokio::task::JoinSet;
@@ -34,7 +34,7 @@ async fn measure_catch_up(batch_count: usize, entries_per_batch: usize) {
     group.wait_until_settled([0]).await;
     for round_trip in [0, 600].map(Duration::from_millis) {
         ALL_MEMBERS.for_each(|member| group.set_behavior(member, Behavior::Delay(round_trip)));
-        let network = qmix_client::newsroom::ExitNetwork::new(group.directory.subscribe(), None);
+        let network = qmix_newsroom::ExitNetwork::new(group.directory.subscribe(), None);
         // Mailbox 1 never acknowledges, so nothing is deleted between the runs.
         let inbox = Inbox::open(&group.root.path().join(format!("{round_trip:?}.inbox"))).unwrap();
         let start_time = Instant::now();

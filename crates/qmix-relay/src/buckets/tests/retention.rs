@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qmix_client::newsroom::{Inbox, KeyRing, Notice, RingFollower};
+use qmix_newsroom::{Inbox, KeyRing, Notice, RingFollower};
 use qmix_protocol::BatchNumber;
 use qmix_protocol::directory::{Mailbox, MailboxState};
 

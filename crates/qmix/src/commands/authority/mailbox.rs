@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use qmix_client::newsroom::NewsroomPublicKey;
+use qmix_newsroom::NewsroomPublicKey;
 use qmix_protocol::directory::{Directory, Mailbox, MailboxState};
 
 use crate::authority::{self, DEFAULT_BUCKET_SIZE, Workspace, read_newsroom_list};

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use qmix_client::newsroom::{
+use qmix_newsroom::{
     Inbox, KeyProblem, NewsroomError, RingFollower, RingProgress, StoredTip, drain_spool,
     send_replies,
 };

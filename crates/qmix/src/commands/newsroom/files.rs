@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use qmix_client::files::{create_secret_file, persist_new_file};
-use qmix_client::newsroom::{
+use qmix_newsroom::{
     Inbox, KeyRing, NewsroomError, Passphrase, TipFilter, restore_inbox, write_backup,
 };
 

@@ -3,7 +3,7 @@
 use std::io::{self, BufWriter, Write};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use qmix_client::newsroom::{Inbox, NewsroomError, StoredReply, StoredTip, transcode_body};
+use qmix_newsroom::{Inbox, NewsroomError, StoredReply, StoredTip, transcode_body};
 pub use qmix_ui::text::decode_text;
 use qmix_ui::text::split_before_byte;
 use serde_json::json;

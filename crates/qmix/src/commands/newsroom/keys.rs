@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use qmix_client::files::FileError;
-use qmix_client::newsroom::{KeyRing, NewsroomKey};
+use qmix_newsroom::{KeyRing, NewsroomKey};
 
 use super::classify_error;
 use super::passphrase::{Unlocker, prompt_new_passphrase};

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use qmix_client::config::ClientConfig;
-use qmix_client::newsroom::{ExitNetwork, Inbox, KeyProblem, KeyRing};
+use qmix_newsroom::{ExitNetwork, Inbox, KeyProblem, KeyRing};
 
 use super::classify_error;
 use super::keys::KeyArguments;

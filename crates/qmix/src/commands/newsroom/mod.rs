@@ -18,7 +18,7 @@ mod tip_api;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use qmix_client::newsroom::NewsroomError;
+use qmix_newsroom::NewsroomError;
 
 use crate::exit::{ExitStatus, WithExitStatus};
 use keys::KeyArguments;

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use qmix_client::files::read_text;
-use qmix_client::newsroom::{Inbox, KeyRing, NewsroomError, Passphrase};
+use qmix_newsroom::{Inbox, KeyRing, NewsroomError, Passphrase};
 
 use super::classify_error;
 use crate::errln;

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use qmix_client::files::{is_standard_input, read_text};
-use qmix_client::newsroom::{Inbox, NewsroomError, ReplyRefusal, ReplyState, StoredReply};
+use qmix_newsroom::{Inbox, NewsroomError, ReplyRefusal, ReplyState, StoredReply};
 
 use super::files::StoreArguments;
 use super::format::{TipFormat, TipWriter};

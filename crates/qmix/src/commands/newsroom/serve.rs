@@ -10,7 +10,7 @@ use axum::extract::{Path, Query, Request, State};
 use axum::http::StatusCode;
 use axum::middleware::map_request_with_state;
 use axum::routing::{delete, get};
-use qmix_client::newsroom::{
+use qmix_newsroom::{
     Inbox, KeyProblem, NewsroomError, Notice, Outages, RingFollower, RingMonitor, TipFilter,
     compute_next_round_time, drain_spool, send_replies,
 };

@@ -11,7 +11,7 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use futures_util::stream;
-use qmix_client::newsroom::{
+use qmix_newsroom::{
     Inbox, NewsroomError, SearchQuery, StoredTip, ThreadPosition, TipFilter, transcode_body,
 };
 use serde::Deserialize;
