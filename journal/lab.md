@@ -38,6 +38,17 @@ and the fault waits until that member leads. One machine sees all members and pi
 A wrong guess: raising the run's priority with `nice`. The kernel's autogroup scheduling divides the
 CPU between sessions first, so it had no effect.
 
+## Real clients
+
+The lab's sources trusted one gateway's health answer, so a tip opened one TLS connection where `source send` opens three.
+One limiter, shared by all tips of a process, also suppressed the search for a newer directory that each refused command
+makes. At most 32 newsrooms of a process had connections of their own, and none polled the directory or the entry groups.
+The reason for the last was that each set of connections verified every batch certificate. The sets now share one
+`Committee`, whose cache does that once, so the relays see 4,000 newsrooms and the generator does not pay for 4,000.
+
+The command and the lab now open their source with one function. `light_clients` keeps the old behaviour for client
+machines that are too small. Figures from before this change are those of light clients.
+
 ## Overloaded generator or failing network
 
 In two large runs the clients ran out of CPU time or files, and the report blamed the network. Each agent

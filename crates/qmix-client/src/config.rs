@@ -82,6 +82,8 @@ pub struct ClientConfig {
 }
 
 impl ClientConfig {
+    pub const DEFAULT_URL_POLL_SECONDS: u32 = 30;
+
     /// Returns a configuration without a proxy or a cache path.
     pub fn new(directory: DirectoryLocation, authorities: Authorities) -> Self {
         Self {
@@ -124,7 +126,7 @@ impl ClientConfig {
     pub fn get_poll_interval(&self) -> Duration {
         let default_seconds = match self.directory {
             DirectoryLocation::Path(_) => 2,
-            DirectoryLocation::Url(_) => 30,
+            DirectoryLocation::Url(_) => Self::DEFAULT_URL_POLL_SECONDS,
         };
         Duration::from_secs(self.poll_seconds.map_or(default_seconds, NonZeroU32::get).into())
     }

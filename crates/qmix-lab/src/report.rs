@@ -42,6 +42,10 @@ pub struct Report {
     pub median_tips_per_batch: u64,
     pub max_tips_per_batch: u64,
     pub late_inclusions: u64,
+    /// The packets per second that each cascade admits.
+    pub admission_rate: u32,
+    /// The TLS connections that sources opened, divided by the offered tips.
+    pub connections_per_tip: f64,
     #[serde(flatten)]
     pub measurements: Measurements,
     pub relay_cpu_seconds_per_tip: f64,
@@ -71,6 +75,8 @@ pub struct Measurements {
     pub failed_machines: Vec<FailedMachine>,
     /// Whether the newsrooms of a bucket shared one download, which understates the exit's egress.
     pub share_bucket_downloads: bool,
+    /// Whether the scenario chose clients that make fewer connections and requests than real ones.
+    pub light_clients: bool,
     pub downloads: Downloads,
     /// Invalid packets that got a receipt.
     pub invalid_packet_count: u64,
@@ -91,6 +97,8 @@ pub struct Measurements {
     pub relay_cpu_seconds: f64,
     #[serde(skip)]
     pub client_cpu_seconds: f64,
+    #[serde(skip)]
+    pub source_connection_count: u64,
     /// By cascade.
     #[serde(skip)]
     pub max_member_egress_bytes: BTreeMap<u32, u64>,
@@ -103,6 +111,9 @@ pub struct Measurements {
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Downloads {
     pub mean_newsroom_bytes: u64,
+    /// The newsrooms that share their connections with others, because of `light_clients` or the
+    /// limit on open files.
+    pub sharing_newsroom_count: u64,
     /// Newsrooms that share their connections count with their mean. The busiest have their own.
     pub max_newsroom_bytes: u64,
     /// `mean_newsroom_bytes` for a load of 24 hours instead of `duration_seconds`.
@@ -345,6 +356,17 @@ impl fmt::Display for Report {
             self.measurements.parity_percent
         )?;
         let downloads = &self.measurements.downloads;
+        if self.connections_per_tip > 0.0 {
+            writeln!(
+                formatter,
+                "clients: {}, {:.2} connections per tip, {} newsrooms share connections; admission \
+                 rate {}/s",
+                if self.measurements.light_clients { "LIGHTER than real ones" } else { "real" },
+                self.connections_per_tip,
+                downloads.sharing_newsroom_count,
+                self.admission_rate
+            )?;
+        }
         if downloads.max_newsroom_bytes > 0 {
             writeln!(
                 formatter,

@@ -27,6 +27,7 @@ pub(super) fn get_request_timeout(proxy: Option<&str>) -> Duration {
 pub(super) struct DirectorySync {
     loader: DirectoryLoader,
     proxy: Option<String>,
+    poll_interval: Duration,
     pub directory: watch::Sender<Arc<Directory>>,
 }
 
@@ -34,25 +35,30 @@ impl DirectorySync {
     pub async fn load(config: &ClientConfig) -> Result<Self, LoadError> {
         let loader = DirectoryLoader::new(config.clone());
         let directory = watch::Sender::new(loader.load_and_log_warning().await?);
-        Ok(Self { loader, proxy: config.proxy.clone(), directory })
+        let poll_interval = config.get_poll_interval();
+        Ok(Self { loader, proxy: config.proxy.clone(), poll_interval, directory })
     }
 
     /// Never returns. A slow mirror does not delay the requests to the relays.
-    pub async fn poll_continuously(self: Arc<Self>, poll_interval: Duration) {
+    pub async fn poll_continuously(self: Arc<Self>) {
         let poll_mirror = async {
             loop {
-                sleep(poll_interval).await;
+                sleep(self.poll_interval).await;
                 drop(self.loader.load().await);
                 self.publish_directory();
             }
         };
-        let poll_relays = async {
-            loop {
-                sleep(poll_interval.max(MIN_RELAY_POLL_INTERVAL)).await;
-                self.poll_random_members().await;
-            }
-        };
-        join(poll_mirror, poll_relays).await;
+        join(poll_mirror, self.clone().poll_relays_continuously(1.0)).await;
+    }
+
+    /// Never returns. The first poll comes after `phase`, from 0 to 1, of the interval.
+    pub async fn poll_relays_continuously(self: Arc<Self>, phase: f64) {
+        let interval = self.poll_interval.max(MIN_RELAY_POLL_INTERVAL);
+        sleep(interval.mul_f64(phase)).await;
+        loop {
+            self.poll_random_members().await;
+            sleep(interval).await;
+        }
     }
 
     /// Adopts any newer version from f+1 random members of a random exit group. Each request is a

@@ -3,15 +3,18 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures_util::future::{OptionFuture, join};
 use qmix_protocol::CascadeId;
+use qmix_protocol::committee::Committee;
 use qmix_protocol::directory::Directory;
 use qmix_protocol::mailbox::BucketGroup;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::NewsroomError;
 use super::directory_sync::{DirectorySync, get_request_timeout};
+use super::outages::CHECK_INTERVAL;
 use qmix_client::buckets::ExitGroup;
 use qmix_client::config::ClientConfig;
 
@@ -38,26 +41,41 @@ impl ExitNetwork {
             .await
             .ok();
         let mut tasks = JoinSet::new();
-        tasks.spawn(sync.clone().poll_continuously(config.get_poll_interval()));
-        let network = Self::start(sync.directory.subscribe(), config.proxy.clone(), tasks);
+        tasks.spawn(sync.clone().poll_continuously());
+        let network = Self::start(sync.directory.subscribe(), config.proxy.clone(), None, tasks);
         Ok(Self { directory_sync: Some(sync), ..network })
     }
 
     /// Follows the verified directories in `directory`, through the SOCKS5 `proxy` if there is one.
     /// Must be called in a Tokio runtime.
     pub fn new(directory: watch::Receiver<Arc<Directory>>, proxy: Option<String>) -> Self {
-        Self::start(directory, proxy, JoinSet::new())
+        Self::start(directory, proxy, None, JoinSet::new())
     }
 
-    /// Returns a network with connections of its own, as another computer would have. It gets new
-    /// directories for as long as `self` exists. Must be called in a Tokio runtime.
+    /// Returns a network with connections of its own, for load generators. It shares the verified
+    /// certificates, and gets new directories for as long as `self` exists. Must be called in a Tokio
+    /// runtime.
     pub fn open_separate_connections(&self) -> Self {
-        Self::new(self.directory.clone(), self.proxy.clone())
+        let shared_groups = Some(self.groups.clone());
+        Self::start(self.directory.clone(), self.proxy.clone(), shared_groups, JoinSet::new())
+    }
+
+    /// Makes the requests that one more `serve` process, started at a random time, would make beside
+    /// its downloads. This is for load generators, and never returns.
+    pub async fn run_background_requests(&self) {
+        let polls =
+            self.directory_sync.clone().map(|sync| sync.poll_relays_continuously(rand::random()));
+        let watch_outages = async {
+            sleep(CHECK_INTERVAL.mul_f64(rand::random())).await;
+            self.watch_outages(&watch::Sender::default()).await
+        };
+        join(OptionFuture::from(polls), watch_outages).await;
     }
 
     fn start(
         directory: watch::Receiver<Arc<Directory>>,
         proxy: Option<String>,
+        shared_groups: Option<watch::Receiver<ExitGroups>>,
         mut tasks: JoinSet<()>,
     ) -> Self {
         let (sender, groups) = watch::channel(ExitGroups::new());
@@ -70,8 +88,14 @@ impl ExitNetwork {
             for listed in directory.list_bucket_groups() {
                 if let Some(group) = groups.get(&listed.cascade) {
                     group.update_relays(listed.relays);
-                } else if let Some(group) = build_exit_group(directory, listed, group_proxy.clone())
+                } else if let Some(committee) = (shared_groups.as_ref())
+                    .and_then(|shared| {
+                        Some(shared.borrow().get(&listed.cascade)?.committee.clone())
+                    })
+                    .or_else(|| build_committee(directory, listed))
                 {
+                    let group =
+                        Arc::new(ExitGroup::new(committee, listed.relays, group_proxy.clone()));
                     groups.insert(listed.cascade, group.clone());
                     let watcher: &mut JoinSet<()> = watchers.entry(listed.cascade).or_default();
                     watcher.spawn(async move { group.watch_certificates().await });
@@ -130,13 +154,8 @@ impl ExitNetwork {
     }
 }
 
-fn build_exit_group(
-    directory: &Directory,
-    listed: BucketGroup,
-    proxy: Option<String>,
-) -> Option<Arc<ExitGroup>> {
+fn build_committee(directory: &Directory, listed: BucketGroup) -> Option<Arc<Committee>> {
     let log_error =
         |error: &_| tracing::error!("cannot follow cascade {}: {error}", listed.cascade);
-    let committee = listed.build_committee(directory.network).inspect_err(log_error).ok()?;
-    Some(Arc::new(ExitGroup::new(committee, listed.relays, proxy)))
+    listed.build_committee(directory.network).inspect_err(log_error).ok()
 }

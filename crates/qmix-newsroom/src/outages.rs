@@ -16,7 +16,7 @@ use super::ExitNetwork;
 use super::directory_sync::get_request_timeout;
 use qmix_client::connection::{Connection, format_health_path};
 
-const CHECK_INTERVAL: Duration = Duration::from_secs(15);
+pub(super) const CHECK_INTERVAL: Duration = Duration::from_secs(15);
 const MAX_HEALTH_BYTES: usize = 1 << 16;
 
 /// The reason for which each listed cascade accepts no tips.

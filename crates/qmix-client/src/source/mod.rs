@@ -60,8 +60,8 @@ mod tip;
 mod tracing_risk;
 
 use std::net::IpAddr;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use qmix_protocol::directory::Directory;
@@ -110,6 +110,9 @@ pub struct Source {
     timing: Timing,
     stamp_hash_count: u32,
     has_posted: Arc<AtomicBool>,
+    connection_count: Arc<AtomicU64>,
+    /// The start of the last search of all mirrors.
+    search_time: Arc<Mutex<Option<Instant>>>,
     requires_votes: bool,
     /// The offers of recent health checks count as those votes.
     reuses_votes: bool,
@@ -122,13 +125,28 @@ impl Source {
         Self::open_with(config, None).await
     }
 
-    /// Like [`Self::open`], for a caller that posts at once. Without a cached copy, it fails if the
-    /// mirror is slow, after waiting up to `timeout` to fill the cache.
+    /// Like [`Self::open`], for a caller that posts at once, such as `source send`. Without a cached
+    /// copy, it fails if the mirror is slow, after waiting up to `timeout` to fill the cache.
     pub async fn open_in_fixed_time(
         config: &ClientConfig,
         timeout: Duration,
     ) -> Result<Self, LoadError> {
         Self::open_with(config, Some(timeout)).await
+    }
+
+    /// Returns the source of `source send`, which the lab's load generator also uses.
+    pub async fn open_for_command(
+        config: &ClientConfig,
+        timeout: Duration,
+    ) -> Result<Self, LoadError> {
+        Self::open_in_fixed_time(config, timeout).await.map(Self::with_required_votes)
+    }
+
+    /// Returns a clone that opens the connections of a new process, and counts them from 0. This is for
+    /// load generators. It still shares the directory and the verified certificates.
+    pub fn clone_as_new_process(&self) -> Self {
+        let (has_posted, connection_count, search_time) = Default::default();
+        Self { has_posted, connection_count, search_time, ..self.clone() }
     }
 
     async fn open_with(
@@ -145,6 +163,8 @@ impl Source {
             timing,
             stamp_hash_count: DEFAULT_HASH_COUNT,
             has_posted: Arc::default(),
+            connection_count: Arc::default(),
+            search_time: Arc::default(),
             requires_votes: false,
             reuses_votes: false,
             report_receipt: Arc::new(|_| ()),
@@ -198,6 +218,11 @@ impl Source {
     /// [`Self::resume_in_background`]. Unlike the result of a tip, that does not depend on the recipient.
     pub fn has_posted(&self) -> bool {
         self.has_posted.load(Ordering::Relaxed)
+    }
+
+    /// Returns the number of TLS handshakes with entry members that this source and its clones began.
+    pub fn get_connection_count(&self) -> u64 {
+        self.connection_count.load(Ordering::Relaxed)
     }
 
     /// Waits for a directory download that continues in the background, so that it is cached.
@@ -433,6 +458,7 @@ impl Source {
         if self.proxy.is_none() {
             self.network.congestion.record_round_trip(start_time.elapsed());
         }
+        self.connection_count.fetch_add(1, Ordering::Relaxed);
         Connection::from_socket(socket, relay, options).await
     }
 }

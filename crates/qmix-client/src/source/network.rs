@@ -29,8 +29,6 @@ pub(super) struct Network {
     pub congestion: CongestionDetector,
     /// The time at which the last wait for the mirror ended. Locked during a wait.
     fetch_time: Mutex<Instant>,
-    /// The start of the last search of all mirrors.
-    search_time: std::sync::Mutex<Option<Instant>>,
     view: watch::Sender<Arc<DirectoryView>>,
     /// The version that the cache had at the start. It may list a cascade that has since been removed.
     cached_directory: Option<Arc<Directory>>,
@@ -45,29 +43,18 @@ impl Network {
     pub async fn load(mirror: Mirror, late_timeout: Option<Duration>) -> Result<Self, LoadError> {
         let cached_directory = mirror.loader.load_cache();
         let view = watch::Sender::new(DirectoryView::new(mirror.load(late_timeout).await?));
-        let (clock, congestion, search_time, has_overload, overload_claim) = Default::default();
+        let (clock, congestion, has_overload, overload_claim) = Default::default();
         let fetch_time = Mutex::new(Instant::now());
         Ok(Self {
             mirror,
             clock,
             congestion,
             fetch_time,
-            search_time,
             view,
             cached_directory,
             has_overload,
             overload_claim,
         })
-    }
-
-    /// Returns `false` if it returned `true` less than `min_interval` ago.
-    pub fn try_start_search(&self, min_interval: Duration) -> bool {
-        let mut search_time = self.search_time.lock().expect("no code panics under the lock");
-        let is_due = search_time.is_none_or(|time| time.elapsed() >= min_interval);
-        if is_due {
-            *search_time = Some(Instant::now());
-        }
-        is_due
     }
 
     pub fn record_overload(&self) {
@@ -143,6 +130,16 @@ impl Network {
 }
 
 impl Source {
+    /// Returns `false` if it returned `true` less than `min_interval` ago.
+    pub(super) fn try_start_search(&self, min_interval: Duration) -> bool {
+        let mut search_time = self.search_time.lock().expect("no code panics under the lock");
+        let is_due = search_time.is_none_or(|time| time.elapsed() >= min_interval);
+        if is_due {
+            *search_time = Some(Instant::now());
+        }
+        is_due
+    }
+
     /// Like [`Self::get_directory`], after polling the mirror.
     pub async fn refresh_directory(&self) -> Arc<Directory> {
         self.network.refresh(Duration::ZERO).await;

@@ -105,7 +105,7 @@ impl Source {
     /// Asks all mirrors, and the entry members of a few cascades, since the first mirror may be
     /// stale. Does nothing within `REFUSED_REFRESH_INTERVAL` of the previous search.
     pub(super) async fn search_newer_directory(&self) {
-        if !self.network.try_start_search(REFUSED_REFRESH_INTERVAL) {
+        if !self.try_start_search(REFUSED_REFRESH_INTERVAL) {
             return;
         }
         let view = self.network.get_view();

@@ -185,6 +185,8 @@ impl<'a> Summary<'a> {
             divide(measurements.relay_cpu_seconds, self.tips.delivered);
         report.client_cpu_seconds_per_tip =
             divide(measurements.client_cpu_seconds, self.tips.offered);
+        report.connections_per_tip =
+            divide(measurements.source_connection_count as f64, self.tips.offered);
         report.max_member_egress_bytes_per_tip = (self.delivered_counts.iter())
             .filter_map(|(cascade, &tip_count)| {
                 Some(divide(*measurements.max_member_egress_bytes.get(cascade)? as f64, tip_count))

@@ -1,39 +1,54 @@
 //! One machine's sources and newsrooms.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use qmix_client::config::ClientConfig;
 use qmix_client::source::Source;
 use qmix_newsroom::{ExitNetwork, Follower, Inbox};
 use rayon::prelude::*;
+use rustix::process::{Resource, getrlimit};
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::agent::Agent;
 use super::load::Load;
 use super::outcomes::Outcomes;
 use super::record::{Record, TABLE_INTERVAL};
 use super::usage::measure_process;
+use crate::scenario::Scenario;
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Newsrooms keep fetching for this long after the last tip, which would reveal a late repeat.
 const LINGER_DURATION: Duration = Duration::from_secs(3);
-/// This many followers of a machine, which have its busiest buckets, get connections of their own, as
-/// real newsrooms have. The others share one set, and with it one TCP window for each member.
+/// Bound on the wait for the newsrooms' first connections, which precede the load.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
+/// With `light_clients`, this many followers of a machine, which have its busiest buckets, get
+/// connections of their own. The others share one set, and with it one TCP window for each member.
 const SEPARATE_FOLLOWER_COUNT: usize = 32;
 /// Limit on those followers times the cascades, each of which takes a socket for every exit member.
 /// With more cascades a bucket's pages are smaller, so fewer followers need a window of their own.
 const MAX_SEPARATE_SUBSCRIPTION_COUNT: usize = 192;
-/// Later mailboxes have such small pages that they always share connections. Each set of connections
-/// verifies every batch certificate, which a small machine with few mailboxes cannot afford.
-const MAX_SEPARATE_MAILBOX_COUNT: u32 = 512;
 
 /// The newsrooms stop when this is dropped.
 struct Newsrooms {
     _tasks: JoinSet<()>,
     /// Each set of connections, with the number of followers that use it.
     networks: Vec<(ExitNetwork, u64)>,
+}
+
+impl Newsrooms {
+    /// Waits until each set of connections has had an answer from each cascade.
+    async fn wait_until_connected(&self) {
+        for (network, _) in &self.networks {
+            while network.list_received_bytes().values().any(|bytes| bytes.iter().sum::<u64>() == 0)
+            {
+                sleep(DRAIN_POLL_INTERVAL).await;
+            }
+        }
+    }
 }
 
 /// Records what the clients have observed, even if the run is cancelled.
@@ -58,6 +73,7 @@ impl Drop for FlushGuard {
             cpu_ms: get_cpu_ms().saturating_sub(self.start_cpu_ms),
             invalid_packet_count: self.load.get_invalid_packet_count(),
             resubmission_count: self.load.get_resubmission_count(),
+            connection_count: self.load.get_connection_count(),
         });
     }
 }
@@ -74,11 +90,20 @@ pub async fn run_clients(
 ) -> Result<()> {
     let outcomes = Arc::new(Outcomes::new(agent.clone()));
     let expected_tips = list_expected_tips(&outcomes);
-    let config = agent.client_config.clone();
-    let source = Source::open(&config).await?;
+    // A deployed client has a mirror's URL, and polls less often than one with a path.
+    let poll_seconds = NonZeroU32::new(ClientConfig::DEFAULT_URL_POLL_SECONDS);
+    let config = ClientConfig { poll_seconds, ..agent.client_config.clone() };
+    let source = match agent.scenario.traffic.light_clients {
+        true => Source::open(&config).await?,
+        false => Source::open_for_command(&config, CONNECT_TIMEOUT).await?,
+    };
     let exit_network =
         agent.newsroom_runtime.spawn(async move { ExitNetwork::open(&config).await });
     let newsrooms = start_newsrooms(&outcomes, &exit_network.await??)?;
+    tokio::select! {
+        _ = timeout(CONNECT_TIMEOUT, newsrooms.wait_until_connected()) => {}
+        () = agent.clock.sleep_until(0.0) => {}
+    }
     wait_for_start.await?;
     agent.clock.sleep_until(0.0).await;
 
@@ -117,6 +142,17 @@ fn list_expected_tips(outcomes: &Outcomes) -> Vec<u64> {
     (0..workload.tip_count()).into_par_iter().filter(is_expected).collect()
 }
 
+/// Returns how many followers of this process get connections of their own. Real clients may take
+/// half of the limit on open files, which leaves the rest to the sources.
+fn compute_separate_follower_count(scenario: &Scenario) -> usize {
+    let cascade_count = scenario.topology.cascades as usize;
+    if scenario.traffic.light_clients {
+        return SEPARATE_FOLLOWER_COUNT.min(MAX_SEPARATE_SUBSCRIPTION_COUNT / cascade_count);
+    }
+    let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize;
+    file_limit / 2 / (cascade_count * usize::from(scenario.topology.group_size))
+}
+
 fn start_newsrooms(outcomes: &Arc<Outcomes>, network: &ExitNetwork) -> Result<Newsrooms> {
     let _runtime_guard = outcomes.agent.newsroom_runtime.enter();
     let Agent { scenario, placement, machine, .. } = &*outcomes.agent;
@@ -125,8 +161,7 @@ fn start_newsrooms(outcomes: &Arc<Outcomes>, network: &ExitNetwork) -> Result<Ne
         .collect();
     let open_inbox = |&mailbox: &u32| Ok((mailbox, Inbox::open_in_memory()?));
     let inboxes: Vec<_> = local_mailboxes.par_iter().map(open_inbox).collect::<Result<_>>()?;
-    let separate_count = SEPARATE_FOLLOWER_COUNT
-        .min(MAX_SEPARATE_SUBSCRIPTION_COUNT / scenario.topology.cascades as usize);
+    let separate_count = compute_separate_follower_count(scenario);
     let (mut tasks, mut networks) = (JoinSet::new(), vec![(network.clone(), 0)]);
     for (index, shared_inboxes) in
         inboxes.chunks(placement.clients.mailboxes_per_follower as usize).enumerate()
@@ -137,7 +172,14 @@ fn start_newsrooms(outcomes: &Arc<Outcomes>, network: &ExitNetwork) -> Result<Ne
             [(online, f64::NEG_INFINITY), (offline, scenario.duration_seconds)]
         {
             let Some(&(first_mailbox, _)) = inboxes.first() else { continue };
-            let network = if index < separate_count && first_mailbox < MAX_SEPARATE_MAILBOX_COUNT {
+            for _ in inboxes.iter().filter(|_| !scenario.traffic.light_clients) {
+                let (agent, network) = (outcomes.agent.clone(), network.clone());
+                tasks.spawn(async move {
+                    agent.clock.sleep_until(start_seconds.max(0.0)).await;
+                    network.run_background_requests().await
+                });
+            }
+            let network = if index < separate_count {
                 networks.push((network.open_separate_connections(), 0));
                 networks.last_mut().expect("it was just added")
             } else {

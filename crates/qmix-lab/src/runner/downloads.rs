@@ -21,6 +21,7 @@ pub(super) fn summarize_downloads<'a>(
         }
         let byte_count: u64 = member_bytes.iter().flat_map(|item| &item.1).sum();
         downloads.max_newsroom_bytes = downloads.max_newsroom_bytes.max(byte_count / count);
+        downloads.sharing_newsroom_count += if *count > 1 { *count } else { 0 };
         total_bytes += byte_count;
         total_follower_count += count;
     }

@@ -32,6 +32,8 @@ pub struct Load {
     /// Invalid packets that got a receipt.
     invalid_packet_count: AtomicU64,
     resubmission_count: AtomicU64,
+    /// Of the sources of tips that have ended.
+    connection_count: AtomicU64,
 }
 
 impl Load {
@@ -51,6 +53,7 @@ impl Load {
             busiest_source,
             invalid_packet_count: AtomicU64::new(0),
             resubmission_count: AtomicU64::new(0),
+            connection_count: AtomicU64::new(0),
         }
     }
 
@@ -60,6 +63,10 @@ impl Load {
 
     pub fn get_resubmission_count(&self) -> u64 {
         self.resubmission_count.load(Relaxed)
+    }
+
+    pub fn get_connection_count(&self) -> u64 {
+        self.connection_count.load(Relaxed)
     }
 
     pub async fn run(self: Arc<Self>) {
@@ -112,6 +119,7 @@ impl Load {
         let tip = Tip::new(get_mailbox_name(planned.mailbox), planned.generate_body())?
             .with_id(self.outcomes.workload.get_tip_id(planned.index));
         let source = if planned.source == 0 { &self.busiest_source } else { &self.source };
+        let source = source.clone_as_new_process();
         let result = source.send(tip, self.timeout).await;
         self.outcomes.record_submission(&planned, &result);
         if let (Ok(saved), Some(delay_ms)) = (result, planned.resubmit_delay_ms) {
@@ -119,6 +127,7 @@ impl Load {
             let is_saved = source.post_packet(saved.packet, self.timeout).await.is_ok();
             self.resubmission_count.fetch_add(is_saved.into(), Relaxed);
         }
+        self.connection_count.fetch_add(source.get_connection_count(), Relaxed);
         Ok(())
     }
 

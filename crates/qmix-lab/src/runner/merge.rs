@@ -289,6 +289,7 @@ pub(crate) fn collect_measurements<'a>(
         faults: scenario.faults.iter().map(summarize_fault).collect(),
         fault_action_count: vec![0; scenario.faults.len()],
         share_bucket_downloads: scenario.traffic.share_bucket_downloads,
+        light_clients: scenario.traffic.light_clients,
         ..Measurements::default()
     };
     let group_count = scenario.topology.groups_per_cascade.into();
@@ -331,7 +332,13 @@ pub(crate) fn collect_measurements<'a>(
             }
             Record::FaultStarted { fault, relay } => result.faults[fault].members.push(relay),
             Record::FaultActions { fault, count } => result.fault_action_count[fault] += count,
-            Record::ClientTotals { cpu_ms, invalid_packet_count, resubmission_count } => {
+            Record::ClientTotals {
+                cpu_ms,
+                invalid_packet_count,
+                resubmission_count,
+                connection_count,
+            } => {
+                result.source_connection_count += connection_count;
                 result.client_cpu_seconds += cpu_ms as f64 / 1e3;
                 result.invalid_packet_count += invalid_packet_count;
                 result.resubmission_count += resubmission_count;

@@ -25,7 +25,7 @@ use crate::scenario::Scenario;
 /// A copy of a running machine's history lacks the tips of at most this time.
 pub const TABLE_INTERVAL: Duration = Duration::from_secs(30);
 pub const FILE_EXTENSION: &str = "history";
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Header {
@@ -108,6 +108,7 @@ pub enum Record {
         cpu_ms: u64,
         invalid_packet_count: u64,
         resubmission_count: u64,
+        connection_count: u64,
     },
     Failure(String),
     /// The agent stopped in order.

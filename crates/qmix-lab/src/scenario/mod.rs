@@ -116,6 +116,11 @@ pub struct Traffic {
     /// exit's egress by 8. It is off because real newsrooms cannot do so. Turn it on when the
     /// client machines cannot hold one connection per mailbox and cascade: see `journal/lab.md`.
     pub share_bucket_downloads: bool,
+    /// Sources trust one gateway's health answer, which takes one connection instead of f+1. Most
+    /// newsrooms of a process share their connections, and none checks for outages. It is off because
+    /// it understates the relays' load. Turn it on when the client machines are too small for real
+    /// clients: see `journal/lab.md`.
+    pub light_clients: bool,
 }
 
 impl Default for Traffic {
@@ -133,6 +138,7 @@ impl Default for Traffic {
             timeout_seconds: 30.0,
             stamp_hash_count: 0,
             share_bucket_downloads: false,
+            light_clients: false,
         }
     }
 }
