@@ -1,5 +1,6 @@
 //! `qmix status`.
 
+mod adaptive_timeout;
 mod diagnosis;
 mod report;
 pub mod sizing;
@@ -25,6 +26,7 @@ use tokio::task::JoinSet;
 use crate::authority::has_conflicting_version;
 use crate::exit::{ExitStatus, WithExitStatus};
 use crate::{console, errln};
+use adaptive_timeout::AdaptiveTimeout;
 pub use diagnosis::Answers;
 use diagnosis::diagnose_network;
 use report::Health;
@@ -88,6 +90,10 @@ impl Arguments {
             "relays have another directory of version {version} than this computer; the authority \
              must publish a new version that continues theirs"
         );
+        ensure!(
+            answers.is_empty() || answers.values().any(Result::is_ok),
+            "no relay has answered, so either this computer's link or all cascades are down"
+        );
         let down_count = report.cascades.iter().filter(|item| item.health == Health::Down).count();
         ensure!(down_count == 0, "{down_count} of {} cascades are down", report.cascades.len());
         Ok(())
@@ -137,16 +143,19 @@ pub async fn query_relays(
     proxy: Option<String>,
 ) -> Answers {
     let relays: BTreeMap<_, _> = relays.map(|relay| (relay.identity.signing_key, relay)).collect();
-    let timeout = get_timeout(proxy.as_deref());
+    let timeout = Arc::new(AdaptiveTimeout::new(relays.len(), get_timeout(proxy.as_deref())));
     let slots = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
     let queries = relays.into_iter().map(|(key, relay)| {
         let (relay, proxy, slots) = (relay.clone(), proxy.clone(), slots.clone());
+        let timeout = timeout.clone();
         async move {
             let _slot = slots.acquire().await;
-            let answer = tokio::time::timeout(timeout, fetch_status(&relay, proxy.as_deref()));
+            let answer = timeout.run_request(fetch_status(&relay, proxy.as_deref()));
             let answer = match answer.await {
                 Ok(result) => result.map_err(|error| error.to_string()),
-                Err(_) => Err(format!("{} timed out after {timeout:?}", relay.public_address)),
+                Err(timeout) => {
+                    Err(format!("{} timed out after {timeout:.0?}", relay.public_address))
+                }
             };
             (key, answer)
         }
