@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
+use axum::http::StatusCode;
 use qmix_client::connection::Connection;
 use qmix_protocol::BatchNumber;
 use qmix_protocol::ids::BucketIndex;
@@ -12,7 +13,7 @@ use qmix_protocol::mailbox::{MAX_REPLY_BYTES, ReadQuery, ReadReply};
 use rustix::process::Signal;
 
 use crate::network::{CONFIG, Network};
-use crate::s3_server::S3Server;
+use crate::s3_server::{DOMAIN, S3Server};
 use crate::support::{assert_exit_code, wait_until};
 
 /// A relay probes its archive as soon as it starts.
@@ -198,6 +199,38 @@ fn relay_starts_despite_a_refusal_that_its_archive_settings_do_not_cause() {
 }
 
 #[test]
+fn s3_bucket_with_versioning_gets_no_pages() {
+    let network = Network::create(1);
+    network.operators.sign_and_publish();
+    let server = S3Server::start(network.operators.get_path("s3"));
+    fs::create_dir(server.directory.join("tips")).unwrap();
+    network.configure_archive(0, "s3://tips/qmix");
+    let create_command = || server.configure_command(network.create_relay_command(0));
+    let set_version_status = |status| *server.outage.version_status.lock().unwrap() = Some(status);
+    for status in [StatusCode::OK, StatusCode::FORBIDDEN] {
+        set_version_status(status);
+        assert_exit_code(&create_command().output().unwrap(), 2, "has versioning");
+    }
+    // This server names versions, but keeps none.
+    set_version_status(StatusCode::NOT_FOUND);
+    network.spawn_relay(0, create_command());
+    wait_until(|| network.get_status(0)["groups"][0]["members"][0]["disk_free_bytes"].is_u64());
+    network.stop_relay(0, Signal::TERM);
+
+    // The operator turns versioning on later.
+    set_version_status(StatusCode::OK);
+    network.spawn_relay(0, create_command());
+    (1..4).for_each(|index| network.start_relay(index));
+    wait_until(|| network.send_tip(0, "for an absent newsroom".into()) == 0);
+    let alarm = "archiving failed: the S3 bucket has versioning";
+    wait_until(|| network.get_status_text().contains(alarm));
+    let has_first_batch = || network.has_first_batch(&server.directory.join("tips/qmix"), 0);
+    assert!(network.serves_first_batch(0) && !has_first_batch());
+    set_version_status(StatusCode::NOT_FOUND);
+    wait_until(|| has_first_batch() && !network.get_status_text().contains("has versioning"));
+}
+
+#[test]
 fn object_that_a_working_s3_server_cannot_read_is_replaced() {
     let network = Network::create(1);
     network.operators.sign_and_publish();
@@ -237,7 +270,7 @@ fn s3_server_that_answers_404_to_everything_has_lost_no_object() {
 
 /// Starts relay 0 with the location `s3://tips/relay-0`. The same credentials reach an object of member 1
 /// below `other_location`. Returns whether the relay reports that.
-fn is_shared_account_reported(other_location: &str) -> bool {
+fn is_shared_account_reported(other_location: &str, is_virtual_hosted: bool) -> bool {
     let network = Network::create(1);
     network.operators.sign_and_publish();
     let server = S3Server::start(network.operators.get_path("s3"));
@@ -248,7 +281,15 @@ fn is_shared_account_reported(other_location: &str) -> bool {
     }
     fs::write(server.directory.join(path).join("1-1-0.pages"), "pages").unwrap();
     network.configure_archive(0, "s3://tips/relay-0");
-    network.spawn_relay(0, server.configure_command(network.create_relay_command(0)));
+    let mut command = server.configure_command(network.create_relay_command(0));
+    if is_virtual_hosted {
+        command.envs([
+            ("AWS_VIRTUAL_HOSTED_STYLE_REQUEST", "true".into()),
+            ("AWS_ENDPOINT", format!("http://tips.{DOMAIN}")),
+            ("AWS_PROXY_URL", format!("http://{}", server.address)),
+        ]);
+    }
+    network.spawn_relay(0, command);
     wait_until(|| network.get_status(0)["groups"][0]["members"][0]["disk_free_bytes"].is_u64());
     let deadline = Instant::now() + ALARM_TIMEOUT;
     let mut has_alarm = false;
@@ -261,10 +302,18 @@ fn is_shared_account_reported(other_location: &str) -> bool {
 
 #[test]
 fn another_members_objects_under_another_prefix_raise_an_alarm() {
-    assert!(is_shared_account_reported("tips/operators/relay-1"));
+    assert!(is_shared_account_reported("tips/operators/relay-1", false));
 }
 
 #[test]
 fn another_members_bucket_in_the_same_account_raises_an_alarm() {
-    assert!(is_shared_account_reported("other-tips"), "the relay does not notice the other bucket");
+    assert!(
+        is_shared_account_reported("other-tips", false),
+        "the relay does not notice the other bucket"
+    );
+}
+
+#[test]
+fn other_bucket_of_a_shared_account_is_reported_with_a_virtual_hosted_endpoint() {
+    assert!(is_shared_account_reported("other/relay-1", true));
 }

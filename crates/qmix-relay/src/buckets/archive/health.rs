@@ -6,8 +6,8 @@ use anyhow::{Result, anyhow};
 use object_store::ObjectStore;
 use tokio::time::{sleep, timeout};
 
-use super::location::{PROBE_TIMEOUT, probe_location, summarize_error};
-use super::{Archive, PROBE_TASK, READ_TASK, SHARING_TASK, WAITING_TASK};
+use super::location::{Deletion, PROBE_TIMEOUT, probe_location, summarize_error};
+use super::{Archive, ERASURE_TASK, PROBE_TASK, READ_TASK, SHARING_TASK, WAITING_TASK};
 use crate::buckets::BucketStore;
 use crate::buckets::state::State;
 
@@ -17,11 +17,11 @@ impl Archive {
     pub async fn check_availability(&self) -> Result<()> {
         match self.requests.is_directory() {
             true => self.requests.check_presence().await,
-            false => self.probe_location().await,
+            false => self.probe_location().await.map(drop),
         }
     }
 
-    pub(super) async fn probe_location(&self) -> Result<()> {
+    pub(super) async fn probe_location(&self) -> Result<Deletion> {
         let probe = |objects: Arc<dyn ObjectStore>| async move { probe_location(&objects).await };
         self.requests.run_request(PROBE_TIMEOUT, probe).await
     }
@@ -32,7 +32,7 @@ impl BucketStore {
         let Some(archive) = &self.archive else { return };
         loop {
             let probe = async {
-                archive.probe_location().await?;
+                self.record_outcome(ERASURE_TASK, archive.probe_location().await?.check_erasure());
                 self.record_outcome(READ_TASK, Ok(()));
                 self.record_archive_outcome(SHARING_TASK, archive.check_exclusive_use().await);
                 Ok(())
@@ -43,7 +43,7 @@ impl BucketStore {
             self.record_outcome(WAITING_TASK, progress);
             sleep(self.limits.refill_interval).await;
             let has_alarm = |state: &State| {
-                [PROBE_TASK, READ_TASK, SHARING_TASK]
+                [PROBE_TASK, READ_TASK, SHARING_TASK, ERASURE_TASK]
                     .iter()
                     .any(|task| state.alarms.contains_key(task))
             };

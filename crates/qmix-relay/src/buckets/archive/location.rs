@@ -9,8 +9,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
+use object_store::path::Path as ObjectPath;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{ClientConfigKey, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig};
 use qmix_client::files::{create_directory, read_bytes, replace_secret_file};
 use qmix_crypto::hash_value;
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,8 @@ const SETTINGS_FILE_NAME: &str = "archive-settings";
 /// S3 also answers 403 for causes that pass, such as a wrong clock or a full quota.
 const REJECTION_CODES: [&str; 4] =
     ["AccessDenied", "InvalidAccessKeyId", "NotSignedUp", "SignatureDoesNotMatch"];
+const VERSIONING_TEXT: &str = "the S3 bucket has versioning, so it would keep expired tips; the \
+                               relay archives nothing until it has a bucket without versioning";
 pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 /// No retry starts later than this. With the library's limit of 30 s on each attempt, a request ends
 /// well before the HTTPS handler that waits for it. Readers and background tasks have their own retries.
@@ -98,7 +101,7 @@ impl ArchiveConfig {
         let config = self.clone();
         let probe = async {
             let objects = spawn_blocking(move || config.open_location()).await??;
-            anyhow::Ok(probe_location(&objects).await)
+            anyhow::Ok(probe_location(&objects).await.and_then(Deletion::check_erasure))
         };
         let outcome =
             timeout(PROBE_TIMEOUT, probe).await.unwrap_or_else(|error| Ok(Err(error.into())));
@@ -121,7 +124,7 @@ impl ArchiveConfig {
     pub(super) fn open_location(&self) -> Result<Box<dyn ObjectStore>> {
         let objects = match self.get_directory()? {
             Some(path) => open_directory(path),
-            None => open_s3_bucket(&self.location[S3_SCHEME.len()..]),
+            None => open_s3_bucket(AmazonS3Builder::from_env(), &self.location[S3_SCHEME.len()..]),
         };
         objects.with_context(|| self.describe_failure())
     }
@@ -133,8 +136,10 @@ fn open_directory(path: &Path) -> Result<Box<dyn ObjectStore>> {
 }
 
 /// `address` is `BUCKET/PREFIX`.
-pub(super) fn open_s3_bucket(address: &str) -> Result<Box<dyn ObjectStore>> {
-    let builder = AmazonS3Builder::from_env();
+pub(super) fn open_s3_bucket(
+    builder: AmazonS3Builder,
+    address: &str,
+) -> Result<Box<dyn ObjectStore>> {
     let get_value = |key| builder.get_config_value(&key).unwrap_or_default();
     // Without these, the library would use whatever role a cloud provider gives the machine.
     for key in [AmazonS3ConfigKey::AccessKeyId, AmazonS3ConfigKey::SecretAccessKey] {
@@ -155,16 +160,49 @@ pub(super) fn open_s3_bucket(address: &str) -> Result<Box<dyn ObjectStore>> {
     Ok(Box::new(PrefixStore::new(objects, prefix)))
 }
 
+/// What a location does with a deleted object.
+pub(super) enum Deletion {
+    Erased,
+    Versioned,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{VERSIONING_TEXT}")]
+struct VersioningError;
+
+impl Deletion {
+    pub fn check_erasure(self) -> Result<()> {
+        ensure!(matches!(self, Self::Erased), VersioningError);
+        Ok(())
+    }
+}
+
+/// Some servers without versioning also return a `version`, so this tries to read the deleted object.
+/// Only a server that knows versions can lack the permission for that.
+async fn classify_deletion(
+    objects: &dyn ObjectStore,
+    path: &ObjectPath,
+    version: Option<String>,
+) -> Deletion {
+    let Some(version) = version.filter(|version| version != "null") else {
+        return Deletion::Erased;
+    };
+    match objects.get_opts(path, GetOptions::new().with_version(Some(version))).await {
+        Ok(_) | Err(object_store::Error::PermissionDenied { .. }) => Deletion::Versioned,
+        Err(_) => Deletion::Erased,
+    }
+}
+
 /// Writes, reads and deletes one object.
-pub(super) async fn probe_location(objects: &dyn ObjectStore) -> Result<()> {
+pub(super) async fn probe_location(objects: &dyn ObjectStore) -> Result<Deletion> {
     let name = format!("probe-{:016x}", rand::random::<u64>());
     let path = name.as_str().into();
     let probe = async {
-        objects.put(&path, name.clone().into()).await?;
+        let version = objects.put(&path, name.clone().into()).await?.version;
         let content = async { objects.get(&path).await?.bytes().await }.await;
         objects.delete(&path).await?;
         ensure!(content? == name, "object {name} has other content than was written");
-        Ok(())
+        Ok(classify_deletion(objects, &path, version).await)
     };
     probe.await.map_err(|error| {
         let summary = summarize_error(&error);
@@ -179,6 +217,9 @@ pub(super) fn summarize_error(error: &anyhow::Error) -> &'static str {
 
 fn find_misconfiguration(error: &anyhow::Error) -> Option<&'static str> {
     use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
+    if error.is::<VersioningError>() {
+        return Some(VERSIONING_TEXT);
+    }
     let io_error = error.chain().find_map(|cause| cause.downcast_ref::<io::Error>());
     match (error.downcast_ref(), io_error.map(io::Error::kind)) {
         (Some(PermissionDenied { source, .. }), _)

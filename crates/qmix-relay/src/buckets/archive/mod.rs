@@ -45,8 +45,9 @@ const INDEX_FILE_NAME: &str = "archive-member";
 /// The task name under which failed reads raise an alarm. The next successful probe clears it.
 const READ_TASK: &str = "reading the archive";
 const PROBE_TASK: &str = "probing the archive";
-/// A shared location still serves its objects, so this is no outage.
+/// A shared or versioned location still serves its objects, so these two are no outage.
 const SHARING_TASK: &str = "checking who uses the archive";
+const ERASURE_TASK: &str = "checking that the archive erases objects";
 const WAITING_TASK: &str = "waiting for the archive";
 const PRESENCE_TASK: &str = "finding the archive";
 const SCAN_TASK: &str = "checking the archive";
@@ -291,6 +292,9 @@ impl BucketStore {
         }
         for objects in planned.chunks(ROUND_OBJECT_COUNT).map(<[Record]>::to_vec) {
             archive.check_exclusive_use().await?;
+            if !archive.requests.is_directory() {
+                archive.probe_location().await?.check_erasure()?;
+            }
             let uploads = stream::iter(objects).map(|object| self.upload_object(archive, object));
             let uploaded: Vec<_> =
                 uploads.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_collect().await?;

@@ -17,8 +17,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::ArchiveConfig;
-use super::account::list_bucket_names;
-use super::location::open_s3_bucket;
+use super::account::Account;
 use super::requests::REQUEST_TIMEOUT;
 
 const SEARCH_INTERVAL: Duration = Duration::from_secs(600);
@@ -69,11 +68,18 @@ impl BucketSearch {
 
     /// Credentials that are limited to the relay's own bucket or prefix fail a part of the search.
     async fn search_account(&self) -> bool {
-        let search = async |name| self.find_foreign_object(name).await.unwrap_or(false);
+        let account = Account::from_environment(&self.bucket_name);
+        let search =
+            async |name| self.find_foreign_object(account.clone(), name).await.unwrap_or(false);
         if search(self.bucket_name.clone()).await {
             return true;
         }
-        let mut names = list_bucket_names().await.unwrap_or_default();
+        let mut names = account.list_bucket_names().await.unwrap_or_else(|error| {
+            tracing::warn!(
+                "cannot check the S3 account's other buckets for members' objects: {error:#}"
+            );
+            Vec::new()
+        });
         names.retain(|name| *name != self.bucket_name);
         names.shuffle(&mut rand::rng());
         names.truncate(MAX_BUCKET_COUNT);
@@ -82,8 +88,8 @@ impl BucketSearch {
     }
 
     /// Searches the prefixes of a bucket breadth first.
-    async fn find_foreign_object(&self, bucket_name: String) -> Result<bool> {
-        let objects = spawn_blocking(move || open_s3_bucket(&bucket_name)).await??;
+    async fn find_foreign_object(&self, account: Account, bucket_name: String) -> Result<bool> {
+        let objects = spawn_blocking(move || account.open_bucket(&bucket_name)).await??;
         let network_name = self.cascade_path.parts().next();
         let mut prefixes = VecDeque::from([ObjectPath::default()]);
         for _ in 0..MAX_PREFIX_COUNT {
