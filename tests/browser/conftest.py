@@ -1,21 +1,27 @@
 """Runs each test in Chromium and Firefox. CHROMIUM_BINARY and FIREFOX_BINARY override the PATH."""
 
+import itertools
 import os
 import re
 import shutil
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from dataclasses import dataclass
 from ipaddress import ip_address
+from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
 import pytest
 from playwright.sync_api import Browser, BrowserContext, Page, expect, sync_playwright
 
-from ..conftest import TIMEOUT_SECONDS, Devnet, run_devnet
+from ..conftest import TIMEOUT_SECONDS, Devnet, run_devnet, run_until_ready
 
 POLICY_VIOLATION = "Content.Security.Policy|violates the following directive"
 # The hash of "body {}", an inline style that Playwright inserts before a screenshot in Firefox.
 SCREENSHOT_STYLE_HASH = "sha256-YjaKGiklmzC6wjXA513HAMmzus8VE61XCOT+SmwNZWA="
+# A second inbox of one mailbox gets a notice, which could move the page's buttons during a click.
+MAILBOX_NAMES = (f"newsroom-{index}" for index in itertools.count(200))
 
 expect.set_options(timeout=TIMEOUT_SECONDS * 1000)
 
@@ -68,3 +74,23 @@ def context(browser: Browser) -> Iterator[BrowserContext]:
 @pytest.fixture
 def page(context: BrowserContext) -> Page:
     return context.new_page()
+
+
+@dataclass
+class Server:
+    store: Path
+    start_process: Callable[[], str]
+    stop_process: Callable[[], None]
+
+
+@pytest.fixture
+def server(devnet: Devnet, page: Page, tmp_path: Path) -> Iterator[Server]:
+    """Opens the page of a new inbox."""
+    arguments = [*devnet.get_newsroom_arguments(next(MAILBOX_NAMES))[:-1], tmp_path / "inbox"]
+    with ExitStack() as stack:
+
+        def start_process() -> str:
+            return stack.enter_context(run_until_ready("newsroom", "serve", *arguments))
+
+        page.goto(start_process())
+        yield Server(tmp_path / "inbox", start_process, stack.close)

@@ -1,43 +1,17 @@
 """The inbox page acts only on what the user has seen, and keeps its state while tips change."""
 
-import itertools
 import sqlite3
 import struct
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing
-from dataclasses import dataclass
+from contextlib import closing
 from pathlib import Path
 
-import pytest
 from playwright.sync_api import Page, Route, expect
 
-from ..conftest import Devnet, run_until_ready
+from .conftest import Server
 from .test_inbox_list import export_numbers, get_row, insert_tips
 from .test_inbox_replies import insert_thread_rows, insert_thread_tip
 
 LONG_TEXT = "A line of a long tip.\n" * 100
-# A second inbox of one mailbox gets a notice, which could move the page's buttons during a click.
-MAILBOX_NAMES = (f"newsroom-{index}" for index in itertools.count(200))
-
-
-@dataclass
-class Server:
-    store: Path
-    start_process: Callable[[], str]
-    stop_process: Callable[[], None]
-
-
-@pytest.fixture
-def server(devnet: Devnet, page: Page, tmp_path: Path) -> Iterator[Server]:
-    """Opens the page of a new inbox."""
-    arguments = [*devnet.get_newsroom_arguments(next(MAILBOX_NAMES))[:-1], tmp_path / "inbox"]
-    with ExitStack() as stack:
-
-        def start_process() -> str:
-            return stack.enter_context(run_until_ready("newsroom", "serve", *arguments))
-
-        page.goto(start_process())
-        yield Server(tmp_path / "inbox", start_process, stack.close)
 
 
 def add_part(store: Path) -> None:
@@ -85,10 +59,10 @@ def test_restart_and_failed_deletion_keep_the_selection_and_the_reply_form(
     get_row(page, 1).click()
     expect(page.locator("#counts")).to_have_text("4 tips, 3 unread")
     expect(page.locator("#reply-text")).to_be_visible()
-    server.stop_process()
-    # The notice moves the buttons, so a click before it could miss.
-    expect(page.locator("#network-notice")).to_contain_text("open the address that it printed")
     page.locator("#delete").click()
+    expect(page.locator("#delete-dialog")).to_be_visible()
+    server.stop_process()
+    expect(page.locator("#network-notice")).to_contain_text("open the address that it printed")
     page.locator("#confirm-delete").click()
     expect(page.locator("#error-notice")).to_be_visible()
     page.locator("#reply-text").press_sequentially("Was it")
@@ -112,6 +86,7 @@ def test_new_part_keeps_the_reader_and_makes_a_confirmed_deletion_fail_visibly(
     add_part(server.store)
     expect(page.locator("#reader-title")).to_contain_text("Tip 2")
     expect(page.locator("#counts")).to_have_text("1 tip, 0 unread")
+    expect(page.locator("#reader-notice")).to_contain_text("Another part")
     assert page.locator("#reply-text").get_attribute("data-blur") is None
     assert page.locator("#messages").evaluate("node => node.scrollTop") == 300
 

@@ -30,8 +30,12 @@ def suspend_processes(pids: list[int]) -> Iterator[None]:
             os.kill(pid, signal.SIGCONT)
 
 
+# Another path has another token, and a new inbox at the same path has the same one.
+@pytest.mark.parametrize(
+    ("store_name", "message"), [("other", "another program uses"), ("inbox", "nothing was changed")]
+)
 def test_stale_tab_deletes_no_tip_of_another_inbox(
-    devnet: Devnet, page: Page, tmp_path: Path
+    devnet: Devnet, page: Page, tmp_path: Path, store_name: str, message: str
 ) -> None:
     first, second = (devnet.get_newsroom_arguments(f"newsroom-{index}")[:-1] for index in [31, 32])
     with run_until_ready("newsroom", "serve", *first, tmp_path / "inbox") as url:
@@ -43,27 +47,27 @@ def test_stale_tab_deletes_no_tip_of_another_inbox(
         page.route("**/api/status*", lambda route: route.abort())
         # The notice moves the rows, so a click before it could miss.
         expect(page.locator("#network-notice")).to_be_visible()
+        page.locator("#delete").click()
+        expect(page.locator("#delete-dialog")).to_be_visible()
     # Without the second file, the next inbox uses the same numbers.
     for name in ["inbox", "inbox-acknowledged"]:
         (tmp_path / name).unlink(missing_ok=True)
 
-    # Another path has another token, and a new inbox at the same path has the same one.
-    for name, message in [("other", "another program uses"), ("inbox", "nothing was changed")]:
-        store, port = tmp_path / name, str(urlsplit(url).port)
-        with run_until_ready("newsroom", "serve", *second, store, "--port", port):
-            insert_tips(store, ["second mailbox"])
-            get_row(page, 1).click()
+    store, port = tmp_path / store_name, str(urlsplit(url).port)
+    with run_until_ready("newsroom", "serve", *second, store, "--port", port):
+        insert_tips(store, ["second mailbox"])
+        page.locator("#confirm-delete").click()
+        expect(page.locator("#error-notice")).to_contain_text(message)
+        for control in [get_row(page, 1), page.locator("#delete")]:
+            page.locator("#error-notice").evaluate("node => node.textContent = 'earlier error'")
+            control.click()
             expect(page.locator("#error-notice")).to_contain_text(message)
-            page.locator("#delete").click()
-            # Opening the dialog clears the error, so the next one is that of the deletion.
-            expect(page.locator("#error-notice")).to_be_hidden()
-            page.locator("#confirm-delete").click()
-            expect(page.locator("#error-notice")).to_contain_text(message)
-            listing = subprocess.check_output([BINARY, "newsroom", "list", "--store", store])
-            assert b"second mailbox" in listing
-            if name == "inbox":
-                page.unroute("**/api/status*")
-                expect(page.locator(".preview")).to_have_text("second mailbox")
+        expect(page.locator("#delete-dialog")).to_be_hidden()
+        listing = subprocess.check_output([BINARY, "newsroom", "list", "--store", store])
+        assert b"second mailbox" in listing
+        if store_name == "inbox":
+            page.unroute("**/api/status*")
+            expect(page.locator(".preview")).to_have_text("second mailbox")
 
 
 def test_badge_follows_the_program_and_the_groups(page: Page, tmp_path: Path) -> None:

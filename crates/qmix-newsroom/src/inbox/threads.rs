@@ -2,6 +2,8 @@
 //!
 //! Whoever has a reply key can add tips to its thread, so no public method returns one.
 
+use std::collections::HashSet;
+
 use qmix_crypto::{Digest, MailboxPublicKey, hash_value};
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
@@ -152,6 +154,23 @@ impl Inbox {
         })
     }
 
+    /// Returns the replies that a deletion of `sequences` would erase, with their threads' last tips.
+    pub fn list_dependent_replies(
+        &self,
+        sequences: &[u64],
+    ) -> Result<Vec<StoredReply>, NewsroomError> {
+        let deleted = HashSet::from_iter(sequences.iter().copied());
+        self.run(|connection| {
+            let (snapshot, mut replies) = (connection.transaction()?, Vec::new());
+            for reply in self.read_replies(&snapshot, "true", [])? {
+                if !list_last_tips(&snapshot, reply.thread_id, &deleted)?.is_empty() {
+                    replies.push(reply);
+                }
+            }
+            Ok(replies)
+        })
+    }
+
     /// Returns the ascending sequences of the tips whose thread has a reply.
     pub fn list_conversation_tips(&self) -> Result<Vec<u64>, NewsroomError> {
         let sql = "SELECT sequence FROM tips WHERE thread_id IN (SELECT thread_id FROM replies)
@@ -162,16 +181,29 @@ impl Inbox {
     }
 }
 
+/// Reads only the index, so a damaged row hides no other.
+fn list_thread_sequences(connection: &Connection, thread_id: u64) -> rusqlite::Result<Vec<u64>> {
+    let mut select = connection.prepare_cached("SELECT sequence FROM tips WHERE thread_id = ?1")?;
+    select.query_map([thread_id], |row| row.get(0))?.collect()
+}
+
+/// Returns the tips of `thread_id` if all of them are in `deleted_sequences`, and otherwise none.
+pub(super) fn list_last_tips(
+    connection: &Connection,
+    thread_id: u64,
+    deleted_sequences: &HashSet<u64>,
+) -> rusqlite::Result<Vec<u64>> {
+    let sequences = list_thread_sequences(connection, thread_id)?;
+    let is_emptied = sequences.iter().all(|sequence| deleted_sequences.contains(sequence));
+    Ok(if is_emptied { sequences } else { Vec::new() })
+}
+
 /// Returns the first and the current sequence of each tip of `thread_id`, in the thread's order.
 fn list_thread_tips(connection: &Connection, thread_id: u64) -> rusqlite::Result<Vec<(u64, u64)>> {
-    // Only the index is read here, so a damaged row hides no other.
-    let mut select_ids =
-        connection.prepare_cached("SELECT sequence FROM tips WHERE thread_id = ?1")?;
     let mut select_order = connection
         .prepare_cached(&format!("SELECT {THREAD_ORDER} FROM tips WHERE sequence = ?1"))?;
     let mut tips = Vec::new();
-    for sequence in select_ids.query_map([thread_id], |row| row.get(0))? {
-        let sequence: u64 = sequence?;
+    for sequence in list_thread_sequences(connection, thread_id)? {
         let order = select_order.query_row([sequence], |row| Ok(row.try_into().ok())).optional();
         let order: Option<(bool, u64)> = skip_unreadable_row(order)?.flatten().flatten();
         tips.push((order.unwrap_or((true, sequence)), sequence));

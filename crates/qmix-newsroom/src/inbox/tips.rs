@@ -1,5 +1,6 @@
 //! Storing, reading and deleting tips.
 
+use std::collections::HashSet;
 use std::ops::RangeBounds;
 use std::time::SystemTime;
 
@@ -13,7 +14,7 @@ use super::lookup::{find_row, is_indexed, list_omitted_sequences};
 use super::missing_entries::{cancel_request, forget_entries, has_requested_entries};
 use super::recovery::skip_unreadable_row;
 use super::repair::{guard_tip_insertion, overwrite_tips, verify_tip_pages};
-use super::threads::delete_empty_thread;
+use super::threads::{delete_empty_thread, list_last_tips};
 use crate::NewsroomError;
 use crate::position::{BucketPosition, PageRange};
 
@@ -406,18 +407,43 @@ impl Inbox {
 
     /// Like [`Inbox::delete_tips`], and returns the number of `sequences` that existed.
     pub fn delete_and_count_tips(&self, sequences: &[u64]) -> Result<usize, NewsroomError> {
-        self.use_reserved_space(|| self.delete_in_chunks(sequences))
+        self.use_reserved_space(|| self.delete_in_chunks(sequences, |_| true))
     }
 
-    fn delete_in_chunks(&self, sequences: &[u64]) -> Result<usize, NewsroomError> {
+    /// Like [`Inbox::delete_and_count_tips`], but erases no reply other than `confirmed_reply_ids`:
+    /// a thread with such a reply keeps its last tips. See [`Inbox::list_dependent_replies`].
+    pub fn delete_confirmed_tips(
+        &self,
+        sequences: &[u64],
+        confirmed_reply_ids: &[u64],
+    ) -> Result<usize, NewsroomError> {
+        let reply_ids = HashSet::<_>::from_iter(confirmed_reply_ids);
+        self.use_reserved_space(|| self.delete_in_chunks(sequences, |id| reply_ids.contains(&id)))
+    }
+
+    fn delete_in_chunks(
+        &self,
+        sequences: &[u64],
+        may_erase_reply: impl Fn(u64) -> bool,
+    ) -> Result<usize, NewsroomError> {
         let (mut deleted_count, mut chunk_size) = (0, CHUNK_TIP_COUNT);
         let mut remainder = sequences;
         let false_requests = self.list_false_requests().unwrap_or_default();
-        let delete_rows = |transaction: &Connection, chunk: &[u64]| {
+        let delete_chunk = |transaction: &Connection, chunk: &[u64], needs_overwrite| {
+            let (deleted, mut kept) = (HashSet::from_iter(chunk.iter().copied()), HashSet::new());
+            for reply in self.read_replies(transaction, "true", [])? {
+                if !may_erase_reply(reply.reply_id) {
+                    kept.extend(list_last_tips(transaction, reply.thread_id, &deleted)?);
+                }
+            }
+            let chunk = Vec::from_iter(chunk.iter().copied().filter(|item| !kept.contains(item)));
+            if needs_overwrite {
+                overwrite_tips(transaction, &chunk)?;
+            }
             for &sequence in chunk.iter().filter(|sequence| false_requests.contains(sequence)) {
                 cancel_request(transaction, sequence)?;
             }
-            delete_rows(transaction, chunk)
+            delete_rows(transaction, &chunk)
         };
         while !remainder.is_empty() {
             // On a nearly full disk, the log has no room for all chunks.
@@ -427,13 +453,10 @@ impl Inbox {
             chunk_size = chunk_size.min(remainder.len());
             deleted_count += self.retry_on_full_disk(&mut chunk_size, |tip_count| {
                 let chunk = &remainder[..tip_count];
-                match self.run_deletion(|transaction| delete_rows(transaction, chunk)) {
+                match self.run_deletion(|transaction| delete_chunk(transaction, chunk, false)) {
                     Err(NewsroomError::DamagedDatabase { .. }) => {
                         self.run(|connection| verify_tip_pages(connection))?;
-                        self.run_deletion(|transaction| {
-                            overwrite_tips(transaction, chunk)?;
-                            delete_rows(transaction, chunk)
-                        })
+                        self.run_deletion(|transaction| delete_chunk(transaction, chunk, true))
                     }
                     result => result,
                 }

@@ -1,5 +1,6 @@
 //! `qmix newsroom`.
 
+mod deletion_api;
 mod fetch;
 mod files;
 mod format;

@@ -25,7 +25,7 @@ use super::mailbox::{MailboxArguments, OpenMailbox};
 use super::passphrase::Unlocker;
 use super::replies::report_pending_replies;
 use super::selections::SelectionStore;
-use super::{classify_error, selections, thread_api, tip_api};
+use super::{classify_error, deletion_api, selections, thread_api, tip_api};
 use crate::errln;
 use crate::web::{ApiResult, Page, PageArguments, PageServer};
 
@@ -36,11 +36,13 @@ const PAGE: Page = Page {
     scripts: &[
         ("/page.js", include_str!("page/page.js")),
         ("/api.js", include_str!("page/api.js")),
+        ("/deletion.js", include_str!("page/deletion.js")),
         ("/list.js", include_str!("page/list.js")),
         ("/reader.js", include_str!("page/reader.js")),
         ("/reply_form.js", include_str!("page/reply_form.js")),
         ("/rows.js", include_str!("page/rows.js")),
         ("/selection.js", include_str!("page/selection.js")),
+        ("/shown_tips.js", include_str!("page/shown_tips.js")),
         ("/status.js", include_str!("page/status.js")),
         ("/text.js", include_str!("page/text.js")),
         ("/thread.js", include_str!("page/thread.js")),
@@ -102,6 +104,7 @@ impl Arguments {
             }
         });
         let api = tip_api::build_router()
+            .merge(deletion_api::build_router())
             .merge(thread_api::build_router())
             .merge(selections::build_router())
             .route("/api/notices/{last_id}", delete(dismiss_notices))

@@ -25,8 +25,8 @@ use crate::web::ApiResult;
 
 pub fn build_router() -> Router<Arc<PageState>> {
     Router::new()
-        .route("/api/tips", get(list_tips).delete(delete_tips))
-        .route("/api/tips/{sequence}", get(get_tip).put(set_read_state).delete(delete_tip))
+        .route("/api/tips", get(list_tips))
+        .route("/api/tips/{sequence}", get(get_tip).put(set_read_state))
         .route("/api/long-tips/{first_sequence}", get(get_long_tip))
         .route("/api/sequences", get(list_sequences))
         .route("/api/export/{format}", get(export_tips))
@@ -224,35 +224,6 @@ async fn set_read_state(
         return Err((StatusCode::NOT_FOUND, format!("tip {sequence} does not exist")));
     }
     Ok(StatusCode::NO_CONTENT)
-}
-
-async fn delete_tip(
-    State(state): State<Arc<PageState>>,
-    Path(Number(sequence)): Path<Number>,
-) -> ApiResult<impl IntoResponse> {
-    state
-        .use_inbox(move |inbox| inbox.delete_and_count_tips(&[sequence]))
-        .await
-        .map(describe_deletion)
-}
-
-fn describe_deletion(deleted_count: usize) -> impl IntoResponse {
-    (StatusCode::NO_CONTENT, [("x-deleted-count", deleted_count)], ())
-}
-
-async fn delete_tips(
-    State(state): State<Arc<PageState>>,
-    selection: Selection,
-) -> ApiResult<impl IntoResponse> {
-    // Otherwise the selection would include tips that arrived after the user confirmed it.
-    if selection.before.is_none() && selection.sequences.is_none() {
-        return Err((
-            StatusCode::BAD_REQUEST,
-            "the query needs `before`, `sequences` or `selection_id`".into(),
-        ));
-    }
-    let delete = move |inbox: Inbox| inbox.delete_and_count_tips(&selection.find_tips(&inbox)?);
-    state.use_inbox(delete).await.map(describe_deletion)
 }
 
 /// Passes what is written on to a response body.

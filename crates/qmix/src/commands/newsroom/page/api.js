@@ -24,8 +24,8 @@ import { fetchVerified } from "./request.js";
 /** Identifies the process whose tips the page shows. Any other process refuses its requests. */
 let session = "";
 
-export function isCurrentSession(otherSession) {
-  return otherSession === session;
+export function getSession() {
+  return session;
 }
 
 export function switchSession(newSession) {

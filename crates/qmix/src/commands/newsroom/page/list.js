@@ -5,14 +5,13 @@ import { formatCount, getElement, setOptionalText, setText } from "./dom.js";
 import { openTip } from "./reader.js";
 import { findRow, isListInUse, renderRows, rows } from "./rows.js";
 import { clearSelectedSequences, dropDeletedTips, fetchSequences, restoreSelectedSequences, selectedSequences } from "./selection.js";
+import { buildShownTest, clearShownRows, recordShownRows } from "./shown_tips.js";
 
 const PAGE_SIZE = 50;
 /** A longer range drops rows at its other end. */
 const MAX_ROW_COUNT = 500;
 /** The time for showing older tips is mostly the layout of the added rows. */
 const MAX_ADDED_ROW_COUNT = 150;
-/** A row that has been on the screen for less time cannot have been considered before a click. */
-const REACTION_TIME_MS = 1000;
 
 const list = getElement("tips");
 const scrollArea = getElement("list-area");
@@ -23,12 +22,14 @@ export let view = { filter: { text: "", is_unread_only: false, is_conversation_o
 let [matchCount, newerCount] = [0, 0];
 /** Exceeds every sequence in the last status. */
 let endSequence = 1;
-/** The tips from this sequence on arrived after the top of the list was last on the screen. No bulk action includes them. */
+/** The tips from this sequence on arrived after the top of the list was last on the screen. No export of all matches includes them. */
 let shownEnd = 0;
 /** The number of matches from `shownEnd` on. */
 let unshownCount = 0;
-/** @type {{ time: number, start: number }[]} The earlier values of `shownEnd`, with the times at which they ended. */
-let recentArrivals = [];
+/** The tips from this sequence on arrived after the filter's first rows. Select all takes only those that were shown. */
+let arrivalStart = 0;
+/** @type {number[]} The matches that Select all has omitted for that reason. */
+let omittedSequences = [];
 /** Clicks on `selectAll` that wait for an earlier change, whose result must not undo them. */
 let queuedToggleCount = 0;
 /** Changes of the view run in order, because each starts from the result of the previous one. */
@@ -56,14 +57,10 @@ async function findReadRows(filter, tips) {
   return new Set(sequences.length ? await fetchSequences({ sequences: sequences.join() }) : []);
 }
 
-function listRecentArrivals() {
-  return recentArrivals.filter(({ time }) => performance.now() - time < REACTION_TIME_MS);
-}
-
-/** Counts the listed tips as shown if the top of the list is on the screen. */
+/** Records the visible rows, and advances `shownEnd` if they are the top of the list. */
 function updateShownEnd() {
+  recordShownRows();
   if (!document.hidden && list.checkVisibility() && scrollArea.scrollTop < 1 && view.before >= shownEnd) {
-    if (view.before > shownEnd) recentArrivals = [...listRecentArrivals(), { time: performance.now(), start: shownEnd }];
     [shownEnd, unshownCount] = [view.before, newerCount];
   }
   const count = newerCount || unshownCount;
@@ -90,7 +87,7 @@ function showResult(result) {
   setOptionalText("empty-list", tips.length || matchCount ? "" : emptyText);
   updateShownEnd();
   // The user has judged no earlier result that these rows could have joined.
-  if (!earlierRows.length) recentArrivals = [];
+  if (!earlierRows.length) arrivalStart = view.before;
 }
 
 function isFiltered() {
@@ -132,6 +129,9 @@ export function showSelection() {
   setText(getElement("export-scope"), isPending ? "" : count ? `${count.toLocaleString("en")} selected:` : `${exportedMatches}:`);
   list.classList.toggle("is-stale", isPending);
   selectAll.disabled = isPending;
+  omittedSequences = omittedSequences.filter((sequence) => !selectedSequences.has(sequence));
+  const omittedText = `Also select ${formatCount(omittedSequences.length, "new tip")} that you have not seen`;
+  setOptionalText("select-omitted", omittedSequences.length && !isPending ? omittedText : "");
   getElement("delete-selected").hidden = isPending || !count;
   for (const format of ["csv", "json"]) {
     const link = getElement(`export-${format}`, HTMLAnchorElement);
@@ -147,6 +147,7 @@ export function getShownMatches() {
 }
 
 function clearSelection() {
+  omittedSequences = [];
   clearSelectedSequences();
   showSelection();
 }
@@ -154,7 +155,7 @@ function clearSelection() {
 /** Deselects `sequences` and calls `deleteTips`. If that fails, they are selected as before. */
 export async function deselectAndDelete(sequences, deleteTips) {
   const [{ filter }, deselected] = [view, sequences.filter((sequence) => selectedSequences.delete(sequence))];
-  if (!selectedSequences.size) clearSelectedSequences();
+  if (!selectedSequences.size) clearSelection();
   showSelection();
   try {
     return await deleteTips();
@@ -178,7 +179,8 @@ export async function hasSameTips({ session, last_sequence }) {
 /** Removes all rows, for a process whose sequences may name other tips. */
 export function clearList() {
   const hadSelection = selectedSequences.size > 0;
-  [view, endSequence, shownEnd, recentArrivals] = [{ ...view, before: 0 }, 1, 0, []];
+  [view, endSequence, shownEnd] = [{ ...view, before: 0 }, 1, 0];
+  clearShownRows();
   renderRows([]);
   clearSelection();
   if (hadSelection) setOptionalText("selection-notice", "The program has started with another inbox, so no tip is selected any more.");
@@ -202,11 +204,10 @@ export function refreshList(status) {
 
 async function loadNewestTips(filter) {
   const result = await fetchView({ filter, before: endSequence, limit: PAGE_SIZE });
-  if (filter !== view.filter) clearSelectedSequences();
+  if (filter !== view.filter) clearSelection();
   showResult(result);
   scrollArea.scrollTop = 0;
   updateShownEnd();
-  recentArrivals = [];
 }
 
 export function showNewestTips() {
@@ -232,21 +233,32 @@ export function showOlderTips() {
 
 export function toggleSelectAll() {
   const [isChecked, { filter }] = [selectAll.checked, view];
-  const before = listRecentArrivals()[0]?.start ?? shownEnd;
+  const [start, wasShown] = [arrivalStart, buildShownTest()];
   queuedToggleCount += 1;
   return queueChange(async () => {
     queuedToggleCount -= 1;
     if (!isChecked || filter !== view.filter) return clearSelection();
     try {
-      for (const sequence of await fetchSequences({ ...filter, before })) selectedSequences.add(sequence);
+      // `showSelection` removes the selected ones.
+      omittedSequences = await fetchSequences(filter);
+      for (const sequence of omittedSequences) {
+        if (sequence < start || wasShown(sequence)) selectedSequences.add(sequence);
+      }
     } finally {
       showSelection();
     }
   });
 }
 
+export function selectOmittedTips() {
+  for (const sequence of omittedSequences) selectedSequences.add(sequence);
+  showSelection();
+  selectAll.focus();
+}
+
 list.addEventListener("change", showSelection);
 scrollArea.addEventListener("scroll", updateShownEnd);
+addEventListener("scroll", updateShownEnd);
 document.addEventListener("visibilitychange", updateShownEnd);
 // On a narrow screen, the list appears when the reader closes.
 new ResizeObserver(updateShownEnd).observe(scrollArea);

@@ -1,6 +1,7 @@
 // The inbox page's actions, and the poll that keeps it current.
 
-import { buildUrl, isCurrentSession, requestApi, switchSession } from "./api.js";
+import { buildUrl, getSession, requestApi, switchSession } from "./api.js";
+import { confirmReplyDeletion, confirmTipDeletion, deleteDialog, runPendingDeletion } from "./deletion.js";
 import { formatCount, getElement, setOptionalText } from "./dom.js";
 import * as list from "./list.js";
 import { openTip, refreshReader, showTip } from "./reader.js";
@@ -13,23 +14,11 @@ import { findMessage, scrollToLastMessage } from "./thread.js";
 
 const POLL_INTERVAL_MS = 1000;
 const SEARCH_DELAY_MS = 200;
-const DOUBLE_CLICK_MS = 800;
-const DOUBLE_CLICK_PIXELS = 5;
-const TIP_DELETION_TEXT =
-  "Deleted tips are erased from this inbox and do not arrive in it again. The last tip of a thread takes your replies " +
-  "with it, even those that have not been posted.";
-const REPLY_DELETION_TEXT =
-  "The reply is erased from this inbox and is not posted again. If it has been posted already, the source can still read it.";
 
 const search = getElement("search", HTMLInputElement);
-const deleteDialog = getElement("delete-dialog", HTMLDialogElement);
 
 /** The revision of the inbox that the list shows. */
 let listedRevision = null;
-/** The action that the open dialog confirms. */
-let pendingDeletion;
-/** @type {MouseEvent | null} The previous click, if it was in the dialog. */
-let dialogClick = null;
 /** Is set while the user types a search. */
 let searchTimer;
 /** @type {Promise<void> | null} The unfinished `refreshTips` call of an earlier poll. */
@@ -38,7 +27,7 @@ let pendingRefresh = null;
 /** Keeps the selection, the open tip and the position if the new process has the same inbox. */
 async function enterSession(status) {
   const isSameInbox = await list.hasSameTips(status);
-  if (isCurrentSession(status.session)) return;
+  if (status.session === getSession()) return;
   switchSession(status.session);
   listedRevision = null;
   if (isSameInbox) return;
@@ -50,7 +39,7 @@ async function enterSession(status) {
 
 async function refreshTips(status) {
   if (!status) return;
-  if (!isCurrentSession(status.session)) await enterSession(status);
+  if (status.session !== getSession()) await enterSession(status);
   getElement("unencrypted-key-warning").hidden = status.has_passphrase;
   if (list.isFilterPending() && !searchTimer) {
     await applyFilter();
@@ -65,7 +54,7 @@ async function refreshTips(status) {
 async function refreshOpenTip() {
   const hasNewPart = await refreshReader(list.view.filter.text);
   // The request fails if yet another part has arrived, which the next refresh shows.
-  if (hasNewPart && openTip) await markRead(openTip).catch(console.warn);
+  if (hasNewPart && openTip && !document.hidden) await markRead(openTip).catch(console.warn);
 }
 
 async function markRead({ sequence }) {
@@ -91,54 +80,23 @@ async function markUnread({ sequence }) {
   await requestApi(`tips/${sequence}`, { method: "PUT", body: { is_read: false } });
 }
 
-function confirmDeletion(description, explanation, deletion) {
-  pendingDeletion = deletion;
-  getElement("delete-title").textContent = `Delete ${description}?`;
-  getElement("delete-explanation").textContent = explanation;
-  getElement("remaining-copies").hidden = explanation !== TIP_DELETION_TEXT;
-  deleteDialog.showModal();
-}
-
-/** Throws unless the `response` to a deletion covers `expectedCount` tips. */
-function checkDeletedCount(response, expectedCount) {
-  const count = expectedCount - Number(response.headers.get("x-deleted-count"));
-  if (count) throw new Error(`${formatCount(count, "tip")} could not be deleted. A tip changes its number when it gets another part, or it was deleted elsewhere.`);
-}
-
 function deleteOpenTip({ sequence }) {
-  confirmDeletion(`tip ${sequence}`, TIP_DELETION_TEXT, async () => {
-    const item = rows.get(sequence)?.item;
-    const neighbor = item?.nextElementSibling ?? item?.previousElementSibling ?? null;
-    checkDeletedCount(await list.deselectAndDelete([sequence], () => requestApi(`tips/${sequence}`, { method: "DELETE" })), 1);
+  const item = rows.get(sequence)?.item;
+  const neighbor = item?.nextElementSibling ?? item?.previousElementSibling ?? null;
+  return confirmTipDeletion(`tip ${sequence}`, [sequence], () => {
     if (!openTip || openTip.sequence === sequence) closeReader(neighbor);
   });
 }
 
 function deleteSelectedTips() {
   const sequences = [...selectedSequences];
-  confirmDeletion(formatCount(sequences.length, "tip"), TIP_DELETION_TEXT, async () => {
-    const query = await storeSelection(sequences);
-    getElement("select-all").focus();
-    checkDeletedCount(await list.deselectAndDelete(sequences, () => requestApi("tips", { method: "DELETE", query })), sequences.length);
-  });
-}
-
-function deleteReply({ reply_id }) {
-  confirmDeletion("this reply", REPLY_DELETION_TEXT, async () => {
-    getElement("messages").focus();
-    await requestApi(`replies/${reply_id}`, { method: "DELETE" });
-  });
+  return confirmTipDeletion(formatCount(sequences.length, "tip"), sequences, () => getElement("select-all").focus());
 }
 
 async function sendReply({ sequence }) {
   if (!(await submitReply(sequence))) return;
   await refreshOpenTip();
   scrollToLastMessage();
-}
-
-async function runPendingDeletion() {
-  deleteDialog.close();
-  await pendingDeletion();
 }
 
 async function downloadExport(format) {
@@ -188,19 +146,6 @@ function handlePageKey(event) {
   event.preventDefault();
 }
 
-/** The second click of a double click on a button of the dialog hits whatever the dialog covered. */
-function ignoreClickBelowDialog(event) {
-  const previous = dialogClick;
-  dialogClick = event.detail && deleteDialog.contains(event.target) ? event : null;
-  if (!previous || !event.detail || deleteDialog.open) return;
-  // Firefox counts the clicks on each element separately, so `detail` does not identify the second one.
-  const distance = Math.hypot(event.clientX - previous.clientX, event.clientY - previous.clientY);
-  if (event.detail > 1 || (event.timeStamp - previous.timeStamp < DOUBLE_CLICK_MS && distance < DOUBLE_CLICK_PIXELS)) {
-    event.preventDefault();
-    event.stopPropagation();
-  }
-}
-
 /** The badge reports a program that does not answer, so this shows only a failure of the inbox. */
 function showListError(error) {
   if (error) console.warn(error);
@@ -219,6 +164,7 @@ const clickActions = {
   "unread-only": applyFilter,
   "conversation-only": applyFilter,
   "select-all": list.toggleSelectAll,
+  "select-omitted": list.selectOmittedTips,
   "show-newer": () => list.showNewestTips().then(focusFirstRow),
   "show-older": list.showOlderTips,
   "delete-selected": deleteSelectedTips,
@@ -244,7 +190,7 @@ getElement("tips").addEventListener("click", ({ target }) => {
 getElement("thread").addEventListener("click", ({ target }) => {
   if (!(target instanceof Element)) return;
   if (target.matches(".open-tip")) runAction(() => readTip(findMessage(target)));
-  if (target.matches(".delete-reply")) runAction(() => deleteReply(findMessage(target)));
+  if (target.matches(".delete-reply")) runAction(() => confirmReplyDeletion(findMessage(target)));
 });
 getElement("reply-form").addEventListener("submit", (event) => {
   event.preventDefault();
@@ -258,6 +204,5 @@ search.addEventListener("input", () => {
     runAction(applyFilter);
   }, SEARCH_DELAY_MS);
 });
-document.addEventListener("click", ignoreClickBelowDialog, { capture: true });
 document.addEventListener("keydown", handlePageKey);
 pollStatus();

@@ -1,7 +1,7 @@
 // The pane that shows one tip.
 
 import { requestApi } from "./api.js";
-import { formatCount, getElement } from "./dom.js";
+import { formatCount, getElement, setOptionalText } from "./dom.js";
 import { formatHour, formatTitle, setHighlightedText } from "./text.js";
 import { clearThread, refreshThread } from "./thread.js";
 
@@ -15,6 +15,7 @@ export function showTip(tip) {
   getElement("reader").hidden = !tip;
   getElement("no-selection").hidden = Boolean(tip);
   getElement("reader-text").replaceChildren();
+  setOptionalText("reader-notice", "");
   clearThread();
   if (!tip) return;
   renderTip(tip);
@@ -46,8 +47,12 @@ export async function refreshReader(text) {
     return false;
   }
   const hasNewPart = tip.sequence !== requestedTip.sequence;
-  if (hasNewPart) renderTip((openTip = tip));
-  else setHighlightedText(getElement("reader-text"), tip);
+  if (hasNewPart) {
+    renderTip((openTip = tip));
+    setOptionalText("reader-notice", "Another part of this tip has arrived since you opened it.");
+  } else {
+    setHighlightedText(getElement("reader-text"), tip);
+  }
   await refreshThread(tip.sequence, text);
   return hasNewPart;
 }
