@@ -96,6 +96,9 @@ const MIN_CHARGED_BYTES: u64 = 16 << 10;
 const MIN_CHARGED_REQUEST_BYTES: usize = 4 << 10;
 /// Enough for the long polls of all newsrooms in one process.
 const MAX_STREAM_COUNT: u32 = 16_384;
+/// The streams that a client may reset before the server has started on them. A bucket reader cancels
+/// up to 160 requests at once, and a stalled link delivers several such rounds together.
+const MAX_EARLY_RESET_COUNT: usize = 1024;
 
 /// Separate, so that unread responses never close a connection that only has a long poll.
 #[derive(Clone)]
@@ -189,6 +192,7 @@ impl Server {
             .auto_date_header(false)
             .http2()
             .max_concurrent_streams(MAX_STREAM_COUNT)
+            .max_pending_accept_reset_streams(MAX_EARLY_RESET_COUNT)
             .max_send_buf_size(BLOCK_BYTES)
             .max_header_list_size(MAX_HEADER_BYTES as u32)
             .auto_date_header(false);

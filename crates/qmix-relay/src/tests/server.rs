@@ -271,6 +271,30 @@ async fn idle_http2_client_is_disconnected_after_its_long_poll() {
     );
 }
 
+/// A bucket reader cancels up to 160 requests at once. After a stall of the link, the server reads
+/// them together with their cancellations.
+#[tokio::test]
+async fn http2_connection_survives_the_cancellation_of_160_unread_requests() {
+    let router = Router::new().route("/", post(async || "the answer"));
+    let relay = serve_router(router, ServerLimits::new(1024));
+    let mut stream = send_http2_requests(&relay, 0, u8::MAX).await;
+    let mut frames = Vec::new();
+    for stream_id in (0..=160_u32).map(|index| 2 * index + 1) {
+        let id_bytes = stream_id.to_be_bytes();
+        frames.extend([&[0, 0, 3, 1, 5][..], &id_bytes, &[0x83, 0x84, 0x87]].concat());
+        if stream_id < 2 * 160 {
+            // RST_STREAM with the error code CANCEL.
+            frames.extend([&[0, 0, 4, 3, 0][..], &id_bytes, &[0, 0, 0, 8]].concat());
+        }
+    }
+    stream.write_all(&frames).await.unwrap();
+    let mut bytes = Vec::new();
+    while !String::from_utf8_lossy(&bytes).contains("the answer") {
+        let result = stream.read_buf(&mut bytes).await;
+        assert!(matches!(result, Ok(1..)), "closed after {:?}", String::from_utf8_lossy(&bytes));
+    }
+}
+
 /// Starts a server on which one client has a long poll, and sends `request_count` requests from a
 /// second client whose HTTP/2 window admits no response body. Only the second may be disconnected.
 async fn check_http2_eviction(request_count: u8, response_bytes: Option<usize>) {
