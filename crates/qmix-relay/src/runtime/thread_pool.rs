@@ -1,18 +1,20 @@
-//! A fixed set of threads for blocking calls.
+//! A limited number of threads for blocking calls.
 //!
 //! SQLite allocates from the C library, which keeps freed memory in an arena for each thread.
-//! Tokio's pool would spread the calls over more than a hundred threads. See `journal/memory.md`.
+//! Tokio's shared pool would spread the calls over more than a hundred threads. See `journal/memory.md`.
+//! Rayon's threads would spin after each call. See `journal/relay-cpu-time.md`.
 
 use anyhow::{Context, Result};
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 
-pub struct ThreadPool(rayon::ThreadPool);
+/// Uses only the blocking threads of its runtime, which is `None` while the pool is dropped.
+pub struct ThreadPool(Option<Runtime>);
 
 impl ThreadPool {
     pub fn new(thread_name: &'static str, thread_count: usize) -> Result<Self> {
-        let builder = rayon::ThreadPoolBuilder::new().num_threads(thread_count);
-        // Without a handler, a panic would abort the process.
-        Ok(Self(builder.thread_name(move |_| thread_name.into()).panic_handler(drop).build()?))
+        let mut builder = Builder::new_current_thread();
+        Ok(Self(Some(builder.max_blocking_threads(thread_count).thread_name(thread_name).build()?)))
     }
 
     /// Operations start in the order of their calls. One whose call is cancelled before it starts
@@ -22,12 +24,19 @@ impl ThreadPool {
         operation: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (sender, receiver) = oneshot::channel();
-        self.0.spawn(move || {
+        self.0.as_ref().expect("the pool is not dropped").spawn_blocking(move || {
             if !sender.is_closed() {
                 drop(sender.send(operation()));
             }
         });
         receiver.await.context("a blocking operation panicked")?
+    }
+}
+
+impl Drop for ThreadPool {
+    /// A runtime's own destructor would wait for the running operations.
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }
 
