@@ -1,6 +1,9 @@
 //! The entry group's check of posted packets, and their conversion to mixed packets.
 
+use std::sync::LazyLock;
+
 use curve25519_dalek::EdwardsPoint;
+use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::{Signature, VerificationKeyBytes, batch};
 
@@ -32,7 +35,7 @@ pub(super) fn compute_signed_digest(context: &SealContext, body: &[u8]) -> Diges
 pub fn verify_packets(context: &SealContext, packets: &[&[u8]]) -> bool {
     let mut verifier = batch::Verifier::new();
     for packet in packets {
-        if packet.len() != POSTED_PACKET_BYTES || decompress_key(packet).is_small_order() {
+        if packet.len() != POSTED_PACKET_BYTES || has_small_order(read_key(packet)) {
             return false;
         }
         let signature = Signature::from_slice(&packet[PUBLIC_KEY_BYTES..BODY_OFFSET])
@@ -41,6 +44,17 @@ pub fn verify_packets(context: &SealContext, packets: &[&[u8]]) -> bool {
         verifier.queue((VerificationKeyBytes::from(read_key(packet)), signature, &digest.0));
     }
     verifier.verify(zebra_rand::rng()).is_ok()
+}
+
+/// Compares the y-coordinate with those of the eight such points, which is cheaper than decompressing
+/// `key`. The signature check rejects a key that is not on the curve.
+fn has_small_order(mut key: [u8; PUBLIC_KEY_BYTES]) -> bool {
+    static ENCODINGS: LazyLock<[[u8; PUBLIC_KEY_BYTES]; 8]> =
+        LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().0));
+    key[31] &= 0x7f;
+    // p and p + 1 are the only non-canonical encodings of such a y, namely of 0 and 1.
+    let is_non_canonical = matches!(key, [0xed | 0xee, .., 0x7f]) && key[1..31] == [0xff; 30];
+    is_non_canonical || ENCODINGS.contains(&key)
 }
 
 /// Returns the mixed forms of the verified packets `posted`, concatenated. Any other input also
