@@ -127,7 +127,7 @@ impl ReplayFilter {
     ) -> FilteredBatch {
         let packets = (input.iter())
             .flat_map(|bytes| bytes.chunks_exact(packet_length).map(|item| bytes.slice_ref(item)));
-        let packets = packets.collect::<Vec<_>>().into_par_iter().with_min_len(256);
+        let packets = packets.collect::<Vec<_>>().into_par_iter().with_min_len(4096);
         let reverse_indexes = (0..packets.len()).into_par_iter().rev();
         let mut entries: Vec<_> = (packets.zip(reverse_indexes))
             .map(|(packet, reverse_index)| (compute_hash(&packet).0, packet, reverse_index))
@@ -166,6 +166,9 @@ impl ReplayFilter {
 }
 
 /// Returns whether the archived hashes of `epoch` contain `packet_hash`.
+///
+/// `reader` verifies a whole chunk for each probe. Hashes are uniform, so the search starts at the
+/// expected position and half a chunk from there. It then bisects, which bounds it for any hashes.
 pub fn search_archive(
     reader: &dyn BlobReader,
     epoch: Epoch,
@@ -173,8 +176,14 @@ pub fn search_archive(
 ) -> io::Result<bool> {
     let id = BlobId::EpochHashes { epoch };
     let (mut low, mut high) = (0, reader.get_blob_length(id)? / HASH_BYTES as u64);
+    let expected_index = ((u128::from(get_prefix(&packet_hash.0)) * u128::from(high)) >> 32) as u64;
+    let margin = (HASH_CHUNK_BYTES / HASH_BYTES / 2) as u64;
+    let mut guesses =
+        [expected_index, expected_index + margin, expected_index.saturating_sub(margin)]
+            .into_iter();
     while low < high {
-        let middle = low.midpoint(high);
+        let middle =
+            guesses.find(|guess| (low..high).contains(guess)).unwrap_or(low.midpoint(high));
         let mut hash = Hash::default();
         reader.read_blob(id, middle * HASH_BYTES as u64, &mut hash)?;
         match hash.cmp(&packet_hash.0) {

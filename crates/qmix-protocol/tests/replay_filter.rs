@@ -116,6 +116,51 @@ fn the_archive_holds_exactly_the_packets_of_all_batches() {
     }
 }
 
+/// Serves sorted hashes, and counts the reads that leave the previous read's chunk.
+struct CountingReader {
+    hashes: Vec<[u8; 32]>,
+    chunk_indexes: std::cell::RefCell<Vec<u64>>,
+}
+
+impl BlobReader for CountingReader {
+    fn get_blob_length(&self, _: BlobId) -> std::io::Result<u64> {
+        Ok(32 * self.hashes.len() as u64)
+    }
+
+    fn read_manifest(&self, _: BlobId) -> std::io::Result<Manifest> {
+        Err(std::io::ErrorKind::Unsupported.into())
+    }
+
+    fn read_blob(&self, _: BlobId, offset: u64, buffer: &mut [u8]) -> std::io::Result<()> {
+        buffer.copy_from_slice(&self.hashes[offset as usize / 32]);
+        self.chunk_indexes.borrow_mut().push(offset / (32 * 8192));
+        self.chunk_indexes.borrow_mut().dedup();
+        Ok(())
+    }
+}
+
+#[test]
+fn search_reads_few_chunks_of_uniform_hashes_and_finds_skewed_ones() {
+    // Sources can choose the first bytes of their hashes by trial.
+    for (first_byte_mask, max_mean_chunk_count) in [(0xff, 3), (0, 10)] {
+        let compute_hash = |index: u32| {
+            let mut hash = qmix_crypto::hash_bytes("test", &index.to_be_bytes());
+            hash.0[0] &= first_byte_mask;
+            hash
+        };
+        let mut hashes = Vec::from_iter((0..300_000).map(|index| compute_hash(index).0));
+        hashes.sort_unstable();
+        let (reader, mut chunk_count) =
+            (CountingReader { hashes, chunk_indexes: <_>::default() }, 0);
+        for index in 299_500..300_500 {
+            let is_found = search_archive(&reader, Epoch(0), &compute_hash(index)).unwrap();
+            assert_eq!(is_found, index < 300_000);
+            chunk_count += reader.chunk_indexes.take().len();
+        }
+        assert!(chunk_count <= 1000 * max_mean_chunk_count, "1,000 searches read {chunk_count}");
+    }
+}
+
 #[test]
 fn chunks_that_are_read_from_an_archive_match_its_manifest() {
     let filter = ReplayFilter::default();
