@@ -23,8 +23,12 @@ pub struct Chunk {
 impl Chunk {
     /// Hashes `bytes`.
     pub fn new(bytes: Bytes) -> Self {
-        let digest = hash_bytes(CHUNK_DOMAIN, &bytes);
-        Self { bytes, digest }
+        Self { digest: Self::compute_digest(&bytes), bytes }
+    }
+
+    /// Returns the digest of a chunk with `bytes`.
+    pub fn compute_digest(bytes: &[u8]) -> Digest {
+        hash_bytes(CHUNK_DOMAIN, bytes)
     }
 
     pub fn bytes(&self) -> &Bytes {

@@ -41,11 +41,28 @@ fn derive_layer_keys(
 
 /// The keys and the output elements of a block's packets at one layer.
 pub(crate) struct BlockKeys {
-    pub(crate) body_keys: Zeroizing<Vec<BodyKey>>,
-    /// For each packet, whether its element has low order, so that its keys are public.
-    pub(crate) has_zero_secret: Vec<bool>,
-    /// The elements for the next layer, or `None` if this layer discards them.
-    pub(crate) blinded_elements: Option<Zeroizing<Vec<Point>>>,
+    body_keys: Zeroizing<Vec<BodyKey>>,
+    has_zero_secret: Vec<bool>,
+    blinded_elements: Option<Zeroizing<Vec<Point>>>,
+}
+
+/// One packet's part of [`BlockKeys`].
+pub(crate) struct PacketKeys<'a> {
+    pub(crate) body_key: &'a BodyKey,
+    /// Whether the packet's element has low order, so that its keys are public.
+    pub(crate) has_zero_secret: bool,
+    /// The element for the next layer, or `None` if this layer discards it.
+    pub(crate) blinded_element: Option<&'a Point>,
+}
+
+impl BlockKeys {
+    pub(crate) fn get_packet_keys(&self, index: usize) -> PacketKeys<'_> {
+        PacketKeys {
+            body_key: &self.body_keys[index],
+            has_zero_secret: self.has_zero_secret[index],
+            blinded_element: self.blinded_elements.as_ref().map(|elements| &elements[index]),
+        }
+    }
 }
 
 /// Returns the keys of `packets`, which start with their elements, for each of `secrets`. A group's

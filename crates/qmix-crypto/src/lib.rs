@@ -19,6 +19,7 @@ mod merkle;
 mod one_time;
 mod one_time_cipher;
 pub mod packet;
+mod peeler;
 mod reply;
 mod secret;
 mod sort;
@@ -40,6 +41,7 @@ pub use mailbox::{
 };
 pub use merkle::{MerkleProof, MerkleTree};
 pub use one_time::{OneTimePublicKey, OneTimeSecret};
+pub use peeler::Peeler;
 pub use reply::{MAX_REPLY_TEXT_BYTES, ReplySeed, SealedReply};
-pub use sort::{gather_chunks, sort_packets};
+pub use sort::{MIN_TASK_PACKET_COUNT, gather_chunks, sort_packets};
 pub use x25519::get_x25519_backend_name;

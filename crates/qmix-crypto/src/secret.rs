@@ -25,7 +25,7 @@ pub(crate) fn run_and_erase_stack<Output>(operation: impl FnOnce() -> Output) ->
 }
 
 /// Overwrites `items` at the speed of `memset`; `zeroize` writes one byte at a time.
-pub(crate) fn erase_items<Item: Copy>(items: &mut [Item], blank: Item) {
+pub(crate) fn erase_items<Item: Clone>(items: &mut [Item], blank: Item) {
     items.fill(blank);
     std::hint::black_box(items);
 }

@@ -11,7 +11,6 @@ use qmix_crypto::format1::*;
 use qmix_crypto::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use rayon::prelude::*;
 
 fn peel_layers(
     secrets: &[LayerSecret],
@@ -19,11 +18,8 @@ fn peel_layers(
     packet_length: usize,
     chunk_packet_count: usize,
 ) -> Vec<Chunk> {
-    let mut peeler = start_peeler(secrets, inputs, packet_length);
-    for _ in secrets {
-        peeler.peel_next_layer();
-    }
-    peeler.visit_sorted(|packets| gather_chunks(packets, chunk_packet_count).collect())
+    start_peeler(secrets, inputs, packet_length)
+        .finish(|packets| gather_chunks(packets, chunk_packet_count))
 }
 
 fn get_inputs(chunks: &[Chunk]) -> Vec<Bytes> {

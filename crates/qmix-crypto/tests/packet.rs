@@ -63,14 +63,14 @@ fn any_bytes_peel_alike_alone_and_in_a_run() {
     // The first two stay equal, with an element of low order. Half of the others are on the twist.
     packets[2..].iter_mut().for_each(|packet| rng.fill_bytes(packet));
     for ranges in [None, Some(SelectorRanges::new(1))] {
-        let mut peeler = Peeler::new(secrets, &[packets.concat().into()], ranges);
+        let mut peeler = start_peeler(secrets, &[packets.concat().into()], ranges);
         let mut expected = packets.clone();
         for secret in secrets {
             expected = expected.iter().map(|packet| peel_packet(secret, packet, ranges)).collect();
             expected.sort();
-            peeler.peel_next_layer();
-            peeler.visit_sorted(|outputs| assert!(outputs == list_slices(&expected)));
+            assert!(peeler.visit_chunks_and_peel(3, <[u8]>::to_vec).concat() == expected.concat());
         }
+        peeler.finish(|outputs| assert!(outputs == list_slices(&expected)));
     }
 }
 

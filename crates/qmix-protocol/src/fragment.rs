@@ -17,6 +17,8 @@ use crate::message::transfer::{ChunkSummary, Header, ObjectId, Part};
 const SHARD_ALIGNMENT_BYTES: usize = 64;
 /// An interpolation takes this many blocks at a time, so that they stay in the L1 cache.
 const TILE_BLOCK_COUNT: usize = 64;
+/// A thread encodes at least this many chunks, which take longer than waking it.
+const MIN_TASK_CHUNK_COUNT: usize = 32;
 
 type Block = [u8; SHARD_ALIGNMENT_BYTES];
 /// A member's index and its shard, whose trailing zeros may be left out.
@@ -58,20 +60,23 @@ pub struct Fragment {
 
 impl Fragment {
     pub fn encode(blob: &Blob, code: ErasureCode, sender: MemberIndex) -> Self {
-        Self::encode_chunks(blob.chunks.par_iter().cloned(), code, sender)
+        let chunks = blob.chunks.par_iter().with_min_len(MIN_TASK_CHUNK_COUNT);
+        let shards = chunks.map(|chunk| encode_shard(code, chunk.bytes(), sender)).collect();
+        Self { header: Header(blob.chunks.iter().map(ChunkSummary::from).collect()), shards }
     }
+}
 
-    /// The fragment shares no memory with `chunks`, so each chunk is freed once it is encoded.
-    pub fn encode_chunks(
-        chunks: impl IndexedParallelIterator<Item = Chunk>,
-        code: ErasureCode,
-        sender: MemberIndex,
-    ) -> Self {
-        let encode =
-            |chunk: Chunk| (ChunkSummary::from(&chunk), encode_shard(code, chunk.bytes(), sender));
-        let (summaries, shards): (Vec<_>, _) = chunks.map(encode).unzip();
+impl FromIterator<(ChunkSummary, Bytes)> for Fragment {
+    fn from_iter<Chunks: IntoIterator<Item = (ChunkSummary, Bytes)>>(chunks: Chunks) -> Self {
+        let (summaries, shards): (Vec<_>, _) = chunks.into_iter().unzip();
         Self { header: Header(summaries.into()), shards }
     }
+}
+
+/// Returns the part of `sender`'s fragment for one `chunk`, with which it shares no memory.
+pub fn encode_chunk(code: ErasureCode, chunk: &[u8], sender: MemberIndex) -> (ChunkSummary, Bytes) {
+    let summary = ChunkSummary { length: chunk.len() as u32, digest: Chunk::compute_digest(chunk) };
+    (summary, encode_shard(code, chunk, sender))
 }
 
 fn get_shard_length(code: ErasureCode, chunk_length: usize) -> usize {
@@ -89,26 +94,37 @@ fn compute_coefficient(points: &[Point], index: usize, target: usize) -> GfEleme
 
 /// Appends the shard of member `target` to `output`, given k `points`.
 fn append_shard(points: &[Point], target: usize, shard_length: usize, output: &mut Vec<u8>) {
-    if let Some((_, shard)) = points.iter().find(|(index, _)| *index == target) {
-        output.extend_from_slice(shard);
-        return output.resize(output.len() + shard_length - shard.len(), 0);
+    let own_point = points.iter().find(|(index, _)| *index == target);
+    let (start, &(_, first_shard)) = (output.len(), own_point.unwrap_or(&points[0]));
+    output.extend_from_slice(first_shard);
+    output.resize(start + shard_length, 0);
+    if own_point.is_some() {
+        return;
     }
-    const ZERO_TILE: [Block; TILE_BLOCK_COUNT] = [[0; _]; _];
-    let (engine, mut term) = (DefaultEngine::new(), ZERO_TILE);
-    for offset in (0..shard_length).step_by(size_of_val(&ZERO_TILE)) {
-        let block_count = TILE_BLOCK_COUNT.min((shard_length - offset) / SHARD_ALIGNMENT_BYTES);
-        let (sum, term) = (&mut { ZERO_TILE }[..block_count], &mut term[..block_count]);
-        for &(index, shard) in points {
-            let source = &shard[offset.min(shard.len())..];
-            let length = source.len().min(size_of_val(term));
-            let (bytes, padding) = term.as_flattened_mut().split_at_mut(length);
-            bytes.copy_from_slice(&source[..length]);
-            padding.fill(0);
+    // The coefficients sum to 1. So the result is the first shard plus multiples of the others'
+    // differences from it, which saves a multiplication.
+    let (engine, mut term) = (DefaultEngine::new(), [[0; SHARD_ALIGNMENT_BYTES]; TILE_BLOCK_COUNT]);
+    let tiles = output[start..].as_chunks_mut().0.chunks_mut(TILE_BLOCK_COUNT);
+    for (offset, sum) in (0..).step_by(size_of_val(&term)).zip(tiles) {
+        let term: &mut [Block] = &mut term[..sum.len()];
+        for &(index, shard) in &points[1..] {
+            let [left, right] = [shard, first_shard].map(|item| &item[offset.min(item.len())..]);
+            write_difference(left, right, term.as_flattened_mut());
             engine.mul(term, compute_coefficient(points, index, target));
             utils::xor(sum, term);
         }
-        output.extend_from_slice(sum.as_flattened());
     }
+}
+
+/// Fills `output` with the XOR of `left` and `right`, which both continue with zeros.
+fn write_difference(left: &[u8], right: &[u8], output: &mut [u8]) {
+    let [left, right] = [left, right].map(|bytes| &bytes[..bytes.len().min(output.len())]);
+    let (shorter, longer) = if left.len() < right.len() { (left, right) } else { (right, left) };
+    for ((byte, left), right) in output.iter_mut().zip(left).zip(right) {
+        *byte = left ^ right;
+    }
+    output[shorter.len()..longer.len()].copy_from_slice(&longer[shorter.len()..]);
+    output[longer.len()..].fill(0);
 }
 
 fn encode_shard(code: ErasureCode, chunk: &[u8], sender: MemberIndex) -> Bytes {

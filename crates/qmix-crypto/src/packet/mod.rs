@@ -17,8 +17,7 @@ mod wrap;
 
 pub use body::{REPLY_BUCKET, build_cover_body, decode_body, encode_body};
 pub use cover::derive_cover;
-pub(crate) use peel::PacketBlock;
-pub use peel::{Peeler, peel_layers, peel_packet};
+pub use peel::{peel_layers, peel_packet, start_peeler};
 pub use posted::{convert_packets, hash_element, hash_posted_element, verify_packets};
 pub use selector::SelectorRanges;
 pub use wrap::{sign_packet, wrap_packets};

@@ -1,15 +1,14 @@
 //! The computations of the layers, which run as jobs.
 
 use bytes::Bytes;
-use qmix_crypto::packet::{MIXED_PACKET_BYTES, Peeler, SelectorRanges};
+use qmix_crypto::packet::{MIXED_PACKET_BYTES, SelectorRanges, start_peeler};
 use qmix_crypto::{
     BUCKET_ENTRY_BYTES, LayerLayout, LayerSecret, gather_chunks, get_entry_bucket, sort_packets,
 };
-use rayon::prelude::*;
 
 use crate::blob::{Blob, CHUNK_PACKET_COUNT};
 use crate::config::MemberConfig;
-use crate::fragment::{ErasureCode, Fragment};
+use crate::fragment::{ErasureCode, Fragment, encode_chunk};
 use crate::ids::MemberIndex;
 use crate::job::RunResult;
 use crate::packet_format::PacketFormat;
@@ -50,23 +49,21 @@ pub fn compute_run(
             qmix_crypto::format1::start_peeler(secrets, packets, length)
         }
         LayerMode::WideBlock { exit_bucket_count } => {
-            Peeler::new(secrets, packets, exit_bucket_count.map(SelectorRanges::new))
+            start_peeler(secrets, packets, exit_bucket_count.map(SelectorRanges::new))
         }
     };
     let (mut result, code) = (RunResult::default(), ErasureCode::for_steps(layout));
     for step in secrets.iter().map(|secret| secret.layer() + 1) {
-        peeler.peel_next_layer();
-        peeler.visit_sorted(|packets| {
-            if step == layout.layer_count() {
-                result.output = Some(packets.concat().into());
-            } else {
-                // Each shard then has the size of an output chunk, and needs no padding.
-                let chunks = gather_chunks(packets, code.required_shard_count * CHUNK_PACKET_COUNT);
-                result
-                    .fragments
-                    .push((step as u8, Fragment::encode_chunks(chunks, code, own_index)));
-            }
+        if step == layout.layer_count() {
+            result.output = Some(peeler.finish(|packets| packets.concat()).into());
+            break;
+        }
+        // Each shard then has the size of an output chunk, and needs no padding.
+        let chunk_packet_count = code.required_shard_count * CHUNK_PACKET_COUNT;
+        let encoded_chunks = peeler.visit_chunks_and_peel(chunk_packet_count, |chunk| {
+            encode_chunk(code, chunk, own_index)
         });
+        result.fragments.push((step as u8, Fragment::from_iter(encoded_chunks)));
     }
     result
 }
@@ -88,7 +85,7 @@ pub fn merge_slices(layout: LayerLayout, mode: LayerMode, slice_outputs: &[Bytes
         bucket_count.is_none_or(|count| bucket < count || bucket == REPLY_BUCKET.0)
     };
     let chunks = sort_packets(packets.filter(has_recipient), |sorted| {
-        gather_chunks(sorted, CHUNK_PACKET_COUNT).collect()
+        gather_chunks(sorted, CHUNK_PACKET_COUNT)
     });
     (Blob { chunks }, packet_count)
 }
