@@ -18,6 +18,15 @@ pub trait BlobReader {
     fn get_blob_length(&self, id: BlobId) -> std::io::Result<u64>;
     fn read_manifest(&self, id: BlobId) -> std::io::Result<Manifest>;
     fn read_blob(&self, id: BlobId, offset: u64, buffer: &mut [u8]) -> std::io::Result<()>;
+
+    /// Returns whether the blob was written or verified within a day, also before a restart, and has
+    /// neither changed nor failed a read since.
+    fn is_recently_verified(&self, _id: BlobId) -> bool {
+        false
+    }
+
+    /// Records that this reader has just read the whole blob without an error.
+    fn record_verification(&self, _id: BlobId) {}
 }
 
 type JobFunction = dyn FnOnce(&dyn BlobReader) -> JobOutput + Send;

@@ -12,63 +12,142 @@ use crate::driver::{BlobReader, DiskState, Job, Work};
 use crate::filter::{EpochHashes, read_archive_chunk};
 use crate::ids::{Epoch, Time};
 
-/// The first pass after a start runs without a pause. The later ones keep to these limits.
+/// The limits of a [`Pass::Periodic`].
 const BYTES_PER_SECOND: f64 = 2e6;
 const ARCHIVE_INTERVAL: Duration = Duration::from_millis(200);
 const PASS_INTERVAL: Duration = Duration::from_secs(20);
 
 const PASS_START: Epoch = Epoch(u64::MAX);
 
+/// The passes after a start, in order. Each goes from the newest archive to the oldest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Pass {
+    /// Reads, without a pause, the archives that are not [`BlobReader::is_recently_verified`]. The
+    /// member is recovering until its end.
+    Unverified,
+    /// Reads all without a pause, and so finds damage of which the file system knows nothing.
+    Complete,
+    Periodic,
+}
+
 #[derive(Debug)]
 pub(super) struct Scrubber {
+    pass: Pass,
     /// The running pass has started to read the archives from this epoch on.
     cursor: Epoch,
     /// `None` while a job runs.
     next_read_time: Option<Time>,
-    is_first_pass: bool,
 }
 
 impl Scrubber {
     pub fn new(disk: &DiskState) -> Self {
-        let is_first_pass = !disk.unloaded_blobs.is_empty();
-        Self { cursor: PASS_START, next_read_time: Some(Time::default()), is_first_pass }
+        let pass = if disk.unloaded_blobs.is_empty() { Pass::Periodic } else { Pass::Unverified };
+        Self { pass, cursor: PASS_START, next_read_time: Some(Time::default()) }
     }
 
     pub fn has_finished_first_pass(&self) -> bool {
-        !self.is_first_pass
+        self.pass != Pass::Unverified
     }
 
     pub fn handle_verified(&mut self, now: Time, byte_count: u64) {
         let pause =
             ARCHIVE_INTERVAL + Duration::from_secs_f64(byte_count as f64 / BYTES_PER_SECOND);
-        self.next_read_time = Some(if self.is_first_pass { now } else { now + pause });
+        self.next_read_time = Some(if self.pass == Pass::Periodic { now + pause } else { now });
     }
 
     pub fn poll(&mut self, context: &mut Context, hashes: &EpochHashes) {
+        let Some(epoch) = self.select_archive(context.now, hashes) else { return };
+        let pass = self.pass;
+        context.run_job(Job::BACKGROUND, Work::default(), move |reader| {
+            let byte_count = verify_archive(reader, epoch, pass).ok();
+            JobOutput::ArchiveVerified { epoch, byte_count }.into()
+        });
+    }
+
+    /// Returns the archive whose verification starts now.
+    fn select_archive(&mut self, now: Time, hashes: &EpochHashes) -> Option<Epoch> {
         // A member is polled every second, so this needs no timer.
-        if self.next_read_time.take_if(|time| *time <= context.now).is_none() {
-            return;
-        }
+        self.next_read_time.take_if(|time| *time <= now)?;
         let sets = [&hashes.archived, &hashes.unreadable];
         let epoch = sets.iter().filter_map(|set| set.range(..self.cursor).next_back()).max();
-        let Some(&epoch) = epoch else {
-            let next_read_time = Some(context.now + PASS_INTERVAL);
-            *self = Self { cursor: PASS_START, next_read_time, is_first_pass: false };
-            return;
-        };
-        self.cursor = epoch;
-        context.run_job(Job::BACKGROUND, Work::default(), move |reader| {
-            JobOutput::ArchiveVerified { epoch, byte_count: read_archive(reader, epoch).ok() }
-                .into()
-        });
+        self.cursor = epoch.copied().unwrap_or(PASS_START);
+        if epoch.is_none() {
+            (self.pass, self.next_read_time) = match self.pass {
+                Pass::Unverified => (Pass::Complete, Some(now)),
+                _ => (Pass::Periodic, Some(now + PASS_INTERVAL)),
+            };
+        }
+        epoch.copied()
     }
 }
 
 /// Returns the archive's length. `reader` verifies each chunk.
-fn read_archive(reader: &dyn BlobReader, epoch: Epoch) -> io::Result<u64> {
+fn verify_archive(reader: &dyn BlobReader, epoch: Epoch, pass: Pass) -> io::Result<u64> {
     let id = BlobId::EpochHashes { epoch };
-    for index in 0..reader.read_manifest(id)?.0.len() {
-        read_archive_chunk(reader, epoch, index as u32)?;
+    if pass != Pass::Unverified || !reader.is_recently_verified(id) {
+        for index in 0..reader.read_manifest(id)?.0.len() {
+            read_archive_chunk(reader, epoch, index as u32)?;
+        }
+        reader.record_verification(id);
     }
     reader.get_blob_length(id)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use qmix_crypto::Digest;
+
+    use super::*;
+    use crate::blob::Manifest;
+
+    const fn get_id(epoch: u64) -> BlobId {
+        BlobId::EpochHashes { epoch: Epoch(epoch) }
+    }
+
+    /// Every archive has one chunk, and all but that of epoch 1 are recently verified.
+    #[derive(Default)]
+    struct RecordingReader {
+        read_ids: RefCell<Vec<BlobId>>,
+    }
+
+    impl BlobReader for RecordingReader {
+        fn get_blob_length(&self, _: BlobId) -> io::Result<u64> {
+            Ok(32)
+        }
+
+        fn read_manifest(&self, _: BlobId) -> io::Result<Manifest> {
+            Ok(Manifest(vec![Digest::default()]))
+        }
+
+        fn read_blob(&self, id: BlobId, _: u64, _: &mut [u8]) -> io::Result<()> {
+            self.read_ids.borrow_mut().push(id);
+            Ok(())
+        }
+
+        fn is_recently_verified(&self, id: BlobId) -> bool {
+            id != get_id(1)
+        }
+    }
+
+    #[test]
+    fn start_waits_only_for_unverified_archives_and_then_reads_all_at_once() {
+        let disk = DiskState { unloaded_blobs: [0, 1, 2].map(get_id).into(), ..Default::default() };
+        let hashes = EpochHashes { archived: [0, 1, 2].map(Epoch).into(), ..Default::default() };
+        let (mut scrubber, now) = (Scrubber::new(&disk), Time::default());
+        let run_pass = |scrubber: &mut Scrubber| {
+            let reader = RecordingReader::default();
+            while let Some(epoch) = scrubber.select_archive(now, &hashes) {
+                let byte_count = verify_archive(&reader, epoch, scrubber.pass).unwrap();
+                scrubber.handle_verified(now, byte_count);
+            }
+            reader.read_ids.take()
+        };
+        assert!(!scrubber.has_finished_first_pass());
+        assert_eq!(run_pass(&mut scrubber), [get_id(1)]);
+        assert!(scrubber.has_finished_first_pass());
+        assert_eq!(run_pass(&mut scrubber), [2, 1, 0].map(get_id));
+        assert_eq!(run_pass(&mut scrubber), []);
+    }
 }

@@ -101,4 +101,12 @@ impl<R: BlobReader> BlobReader for TimedReader<'_, R> {
     fn read_blob(&self, id: BlobId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.disk.time_operation(|| self.reader.read_blob(id, offset, buffer))
     }
+
+    fn is_recently_verified(&self, id: BlobId) -> bool {
+        self.disk.time_operation(|| self.reader.is_recently_verified(id))
+    }
+
+    fn record_verification(&self, id: BlobId) {
+        self.disk.time_operation(|| self.reader.record_verification(id));
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -15,6 +15,7 @@ use qmix_protocol::driver::{BlobReader, DiskState};
 use rayon::prelude::*;
 
 use super::direct_io::write_slices;
+use super::verification_record::{delete_record, is_record_valid, write_record};
 use super::{
     Disk, PREAMBLE_BYTES, StorageError, create_directory, create_file, encode_preamble,
     ignore_missing, strip_preamble, sync_directory, sync_file,
@@ -63,7 +64,12 @@ impl BlobStore {
     pub fn store_blob(&self, id: BlobId, blob: &Blob) -> io::Result<()> {
         self.loaded_blobs.lock().remove(&id);
         self.write_file(id, blob)?;
-        self.loaded_blobs.lock().extend(id.is_loaded_at_start().then(|| (id, blob.clone())));
+        if id.is_loaded_at_start() {
+            self.loaded_blobs.lock().insert(id, blob.clone());
+        } else {
+            let path = self.get_path(id);
+            write_record(&path, &fs::metadata(&path)?)?;
+        }
         Ok(())
     }
 
@@ -109,6 +115,9 @@ impl BlobStore {
     /// A crash may undo the deletion.
     pub fn delete_blob(&self, id: BlobId) -> io::Result<()> {
         self.loaded_blobs.lock().remove(&id);
+        if !id.is_loaded_at_start() {
+            delete_record(&self.get_path(id))?;
+        }
         ignore_missing(fs::remove_file(self.get_path(id))).map(drop)
     }
 
@@ -128,7 +137,7 @@ fn parse_blob_id(path: &Path) -> Option<BlobId> {
 
 /// Deletes `path` if it is a blob.
 pub(super) fn discard_file(path: &Path) -> io::Result<()> {
-    parse_blob_id(path).map_or(Ok(()), |_| fs::remove_file(path))
+    parse_blob_id(path).map_or(Ok(()), |_| delete_record(path).and_then(|()| fs::remove_file(path)))
 }
 
 /// Returns `None` for a file that is not an intact blob.
@@ -150,7 +159,7 @@ fn load_file(path: &Path) -> Result<Option<(BlobId, Option<Blob>)>, StorageError
         Ok(blob) => Ok(Some((id, blob))),
         Err(error @ StorageError::Corrupt { .. }) => {
             tracing::warn!("deleting a blob: {error}");
-            fs::remove_file(path)?;
+            discard_file(path)?;
             Ok(None)
         }
         // The file may be readable again at the next start. Until then, the peers have copies.
@@ -173,6 +182,8 @@ struct BlobFile {
     id: BlobId,
     path: PathBuf,
     file: File,
+    /// From before the first read.
+    metadata: Metadata,
     index: Vec<IndexEntry>,
     data_offset: u64,
     data_length: u64,
@@ -183,7 +194,7 @@ impl BlobFile {
     fn open(path: &Path, id: BlobId) -> Result<Self, StorageError> {
         let build_error = || StorageError::Corrupt { path: path.into(), offset: PREAMBLE_BYTES };
         let file = File::open(path)?;
-        let mut header = Vec::new();
+        let (metadata, mut header) = (file.metadata()?, Vec::new());
         (&file).take(HEADER_BYTES as u64).read_to_end(&mut header)?;
         let (_, chunk_count): (Digest, u32) =
             borsh::from_slice(strip_preamble(&header, MAGIC, path)?).map_err(|_| build_error())?;
@@ -199,11 +210,11 @@ impl BlobFile {
         let index = index.collect();
         let data_offset = header.len() as u64;
         if checksum != hash_value(CHECKSUM_DOMAIN, &(id, &entries))
-            || file.metadata()?.len() != data_offset + data_length
+            || metadata.len() != data_offset + data_length
         {
             return Err(build_error());
         }
-        Ok(Self { id, path: path.into(), file, index, data_offset, data_length })
+        Ok(Self { id, path: path.into(), file, metadata, index, data_offset, data_length })
     }
 
     fn read_chunk(&self, entry: &IndexEntry) -> Result<Chunk, StorageError> {
@@ -261,13 +272,27 @@ impl BlobReader for CachingReader<'_> {
                 let entry = &file.index[index];
                 let chunk = match cached_chunk.take().filter(|cached| cached.0 == index) {
                     Some((_, chunk)) => chunk,
-                    None => file.read_chunk(entry).map_err(convert_error)?,
+                    None => file.read_chunk(entry).map_err(|error| {
+                        // The caller needs the read's error more than that of the deletion.
+                        drop(delete_record(&file.path));
+                        convert_error(error)
+                    })?,
                 };
                 offset += buffer.write(&chunk.bytes()[(offset - entry.offset) as usize..])? as u64;
                 *cached_chunk = Some((index, chunk));
             }
             Ok(())
         })
+    }
+
+    fn is_recently_verified(&self, id: BlobId) -> bool {
+        self.access_blob(id, |(file, _)| Ok(is_record_valid(&file.path, &file.metadata)))
+            .unwrap_or(false)
+    }
+
+    fn record_verification(&self, id: BlobId) {
+        // A full disk must not make an intact blob count as damaged.
+        drop(self.access_blob(id, |(file, _)| write_record(&file.path, &file.metadata)));
     }
 }
 

@@ -17,6 +17,7 @@ mod record_log;
 mod secrets;
 #[cfg(test)]
 pub(crate) mod sync_failures;
+mod verification_record;
 mod volume;
 
 use std::fs::{self, File};

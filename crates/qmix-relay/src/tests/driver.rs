@@ -404,7 +404,7 @@ async fn start_relay_with_blob(network: &Network, id: BlobId) -> (Relay, Arc<Pro
     })
     .await;
     let directory = network.build_config(0).data_directory.join("cascade-0/blobs");
-    (relay, probe, std::fs::read_dir(directory).unwrap().next().unwrap().unwrap().path())
+    (relay, probe, directory.join(hex::encode(borsh::to_vec(&id).unwrap())))
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,6 +1,8 @@
 use std::fs;
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use qmix_protocol::blob::{Blob, BlobId};
 use qmix_protocol::driver::BlobReader;
@@ -111,4 +113,54 @@ fn failed_repair_of_one_blob_does_not_prevent_that_of_another() {
     let volume = Arc::new(LocalVolume(directory.path().into()));
     storage.blobs.repair_files(&Disk::open(directory.path(), volume).unwrap()).unwrap_err();
     assert_eq!(load_state(directory.path()).blobs.len(), 1);
+}
+
+#[test]
+fn archive_stays_verified_across_a_restart_until_it_is_replaced_or_a_day_has_passed() {
+    let directory = TempDir::new().unwrap();
+    let open_blobs = || MemberStorage::open(directory.path()).unwrap().0.blobs;
+    let is_verified = || open_blobs().create_reader().is_recently_verified(ARCHIVE_ID);
+    open_blobs().store_blob(ARCHIVE_ID, &build_blob(30, 7)).unwrap();
+    assert!(is_verified());
+    let [path, record_path] = &list_files(&directory.path().join("blobs"))[..] else {
+        panic!("expected an archive and its record");
+    };
+    let restore_archive = || {
+        let copy_path = directory.path().join("copy");
+        fs::copy(path, &copy_path).and_then(|_| fs::rename(&copy_path, path)).unwrap();
+    };
+    let write_archive = || {
+        let get_change_time = || fs::metadata(path).map(|item| (item.ctime(), item.ctime_nsec()));
+        let old_change_time = get_change_time().unwrap();
+        // The file system's clock may be coarse.
+        while get_change_time().unwrap() == old_change_time {
+            fs::write(path, fs::read(path).unwrap()).unwrap();
+        }
+    };
+    let age_record = || {
+        let time = SystemTime::now() - Duration::from_secs(25 * 3600);
+        fs::File::open(record_path).unwrap().set_modified(time).unwrap();
+    };
+    for change in [&restore_archive as &dyn Fn(), &write_archive, &age_record] {
+        change();
+        assert!(!is_verified());
+        open_blobs().create_reader().record_verification(ARCHIVE_ID);
+        assert!(is_verified());
+    }
+}
+
+#[test]
+fn failed_read_ends_the_verification_of_an_archive() {
+    let directory = TempDir::new().unwrap();
+    let blobs = MemberStorage::open(directory.path()).unwrap().0.blobs;
+    blobs.store_blob(ARCHIVE_ID, &build_blob(30, 7)).unwrap();
+    let path = list_files(&directory.path().join("blobs")).remove(0);
+    let mut bytes = fs::read(&path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(path, bytes).unwrap();
+    // The record now matches the damaged file, as after a fault of the medium.
+    blobs.create_reader().record_verification(ARCHIVE_ID);
+    assert!(blobs.create_reader().is_recently_verified(ARCHIVE_ID));
+    blobs.create_reader().read_blob(ARCHIVE_ID, 29, &mut [0]).unwrap_err();
+    assert!(!blobs.create_reader().is_recently_verified(ARCHIVE_ID));
 }
