@@ -1,13 +1,14 @@
 """What the source's page says after discards, reloads, restarts and a sleep of the computer."""
 
 import json
+import re
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import pytest
-from playwright.sync_api import BrowserContext, Page, expect
+from playwright.sync_api import BrowserContext, Dialog, Page, expect
 
 from ..conftest import BINARY, TIMEOUT_SECONDS, Devnet, StartServer, run_until_ready
 from ..promise_check.network import wait_until
@@ -262,3 +263,59 @@ def test_discard_of_an_unconfirmed_tip_that_was_queued_again_says_that_it_may_ha
     page.get_by_role("button", name="Discard").click()
     expect(page.locator("#discard-result")).to_contain_text("may have arrived")
     expect(page.locator("#passphrases li")).to_have_count(7)
+
+
+def test_waiting_tips_show_when_they_and_their_last_parts_leave(
+    page: Page, devnet: Devnet, start_server: StartServer, tmp_path: Path
+) -> None:
+    page.goto(start_idle_source(start_server, devnet.config, tmp_path))
+    send_from_page(page, "newsroom-6", "a" * 3000)
+    send_from_page(page, "newsroom-6", "A tip.")
+    # The slots of this run are about a year apart.
+    first_text, second_text = page.locator("#tips p").last, page.locator("#tips p").first
+    expect(first_text).to_contain_text(re.compile(r"The last part leaves in about [\d,]+ days"))
+    pattern = r"It leaves in about (\d+) days"
+    expect(second_text).to_contain_text(re.compile(pattern))
+    assert int(re.findall(pattern, second_text.inner_text())[0]) >= int(LONG_INTERVAL) // 86_400
+
+
+def test_follow_up_to_another_newsroom_needs_a_confirmation(
+    page: Page, devnet: Devnet, start_server: StartServer, tmp_path: Path
+) -> None:
+    page.goto(start_idle_source(start_server, devnet.config, tmp_path))
+    send_from_page(page, "newsroom-6", "A tip.")
+    passphrase = record_passphrase(page)
+    enter_passphrase(page, passphrase)
+    expect(page.get_by_text("cannot tell which one has your earlier tips")).to_be_visible()
+    page.get_by_role("button", name="Hide answers").click()
+    page.evaluate(
+        """() => {
+            const fetchNow = window.fetch;
+            const reply = { mailbox: "newsroom-6", text: "Which page?", age_seconds: 60 };
+            window.fetch = async (url, options) => {
+                const response = await fetchNow(url, options);
+                if (url !== "api/replies") return response;
+                const replies = [{ ...reply, is_signer_current: true }];
+                return Response.json({ ...(await response.json()), replies });
+            };
+        }"""
+    )
+    enter_passphrase(page, passphrase)
+    expect(page.get_by_role("combobox")).to_have_value("newsroom-6")
+    expect(page.locator("#unknown-newsroom")).to_be_hidden()
+    page.get_by_role("combobox").fill("newsroom-3999")
+    page.get_by_label("Your follow-up").fill("Page 14.")
+    expect(page.locator("#other-newsroom")).to_contain_text("answers are from newsroom-6")
+    messages: list[str] = []
+
+    def decline_dialog(dialog: Dialog) -> None:
+        messages.append(dialog.message)
+        dialog.dismiss()
+
+    page.once("dialog", decline_dialog)
+    page.get_by_role("button", name="Send follow-up").click()
+    assert len(messages) == 1 and "goes to newsroom-3999" in messages[0]
+    expect(page.get_by_label("Your follow-up")).to_have_value("Page 14.")
+    page.once("dialog", lambda dialog: dialog.accept())
+    page.get_by_role("button", name="Send follow-up").click()
+    expect(page.locator("#tips strong")).to_contain_text(["newsroom-3999", "newsroom-6"])

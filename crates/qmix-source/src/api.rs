@@ -10,7 +10,9 @@ use axum::routing::{delete, get, post};
 use axum::{Json, Router};
 use futures_util::future::OptionFuture;
 use qmix_client::replies::ReplyFeed;
-use qmix_client::source::{InputError, Passphrase, Scheduler, SendError, Source, Thread};
+use qmix_client::source::{
+    InputError, Passphrase, Scheduler, SendError, Source, Thread, TipIdentifiers, TipStatus,
+};
 use qmix_crypto::TipId;
 use qmix_protocol::directory::{Mailbox, MailboxState};
 use qmix_protocol::replies::RETENTION_PERIOD;
@@ -33,7 +35,8 @@ pub struct PageState {
 }
 
 pub struct NewPassphrase {
-    tip_id: TipId,
+    /// In hexadecimal. Unlike the identifier in a tip's status, it is the same in every run.
+    entry_name: String,
     mailbox: String,
     /// `None` once the tip is discarded before any part has left.
     passphrase: Option<Passphrase>,
@@ -42,6 +45,24 @@ pub struct NewPassphrase {
 impl PageState {
     fn lock_passphrases(&self) -> MutexGuard<'_, Vec<NewPassphrase>> {
         self.new_passphrases.lock().expect("no code panics under the lock")
+    }
+
+    pub fn count_new_passphrases(&self) -> usize {
+        self.lock_passphrases().iter().filter(|item| item.passphrase.is_some()).count()
+    }
+
+    /// Keeps an existing item for `entry_name`, which may be void.
+    fn add_passphrase(&self, entry_name: String, mailbox: String, passphrase: Passphrase) {
+        let mut passphrases = self.lock_passphrases();
+        if passphrases.iter().all(|item| item.entry_name != entry_name) {
+            passphrases.push(NewPassphrase { entry_name, mailbox, passphrase: Some(passphrase) });
+        }
+    }
+
+    /// Returns an empty name if no listed tip passes `predicate`.
+    fn find_entry_name(&self, predicate: impl Fn(&TipStatus) -> bool) -> String {
+        let tip = self.scheduler.get_status().tips.into_iter().find(predicate);
+        tip.map(|tip| hex::encode(tip.entry_name)).unwrap_or_default()
     }
 }
 
@@ -74,7 +95,7 @@ pub fn build_router(state: Arc<ServerState>) -> Router {
         .route("/api/tips/{id}", delete(cancel_tip).post(confirm_tip))
         .route("/api/tips/{id}/risk", post(accept_tracing_risk))
         .route("/api/passphrases", post(generate_passphrase))
-        .route("/api/passphrases/{id}", delete(forget_passphrase))
+        .route("/api/passphrases/{entry_name}", delete(forget_passphrase).put(restore_passphrase))
         .route("/api/replies", post(find_replies))
         .route("/api/quit", post(quit_program))
         .with_state(state)
@@ -102,9 +123,9 @@ async fn get_status(Loaded(state): Loaded) -> Json<Value> {
     status["reply_feed"] = describe_feed(&state);
     status["run_id"] = state.run_id.into();
     status["new_passphrases"] = (state.lock_passphrases().iter())
-        .map(|NewPassphrase { tip_id, mailbox, passphrase }| {
+        .map(|NewPassphrase { entry_name, mailbox, passphrase }| {
             let words = passphrase.as_ref().map(Passphrase::expose_text);
-            json!({ "tip_id": tip_id, "mailbox": mailbox, "words": words })
+            json!({ "entry_name": entry_name, "mailbox": mailbox, "words": words })
         })
         .collect();
     Json(status)
@@ -115,6 +136,8 @@ struct NewTip {
     mailbox: String,
     text: String,
     thread: Option<ThreadRequest>,
+    #[serde(default = "TipIdentifiers::generate")]
+    identifiers: TipIdentifiers,
 }
 
 #[derive(Deserialize)]
@@ -125,7 +148,7 @@ struct ThreadRequest {
 
 async fn enqueue_tip(
     Loaded(state): Loaded,
-    Json(NewTip { mailbox, text, thread }): Json<NewTip>,
+    Json(NewTip { mailbox, text, thread, identifiers }): Json<NewTip>,
 ) -> ApiResult<Response> {
     let passphrase =
         thread.as_ref().map(|thread| parse_passphrase(&thread.passphrase)).transpose()?;
@@ -137,25 +160,28 @@ async fn enqueue_tip(
             .map(|(passphrase, thread)| Thread::derive(passphrase, network, thread.is_follow_up)),
     );
     // A separate task finishes the write even if the tab is closed meanwhile.
+    let task_state = state.clone();
     let enqueue = async move {
-        let tip_id = state.scheduler.enqueue_text(mailbox.clone(), text, thread.await).await?;
-        if new_passphrase.is_some() {
-            let mut passphrases = state.lock_passphrases();
-            passphrases.retain(|item| item.tip_id != tip_id);
-            passphrases.push(NewPassphrase { tip_id, mailbox, passphrase: new_passphrase });
+        let (state, thread) = (task_state, thread.await);
+        let id =
+            state.scheduler.enqueue_text_as(identifiers, mailbox.clone(), text, thread).await?;
+        let entry_name = state.find_entry_name(|tip| tip.id == id);
+        if let Some(passphrase) = new_passphrase {
+            state.add_passphrase(entry_name.clone(), mailbox, passphrase);
         }
-        Ok(tip_id)
+        Ok(json!({ "tip_id": id, "entry_name": entry_name }))
     };
     match tokio::spawn(enqueue).await.expect("the task does not panic") {
-        Ok(id) => Ok(Json(json!({ "tip_id": id })).into_response()),
+        Ok(response) => Ok(Json(response).into_response()),
         Err(SendError::Input(
             error @ (InputError::RepeatedTip { number } | InputError::SavedTip { number }),
         )) => {
-            let headers = [("qmix-repeated-tip", number.to_string())];
+            let headers =
+                [("qmix-repeated-tip", state.find_entry_name(|tip| tip.number == number))];
             Ok((StatusCode::BAD_REQUEST, headers, error.to_string()).into_response())
         }
         Err(error @ (SendError::Input(InputError::ForeignTip) | SendError::ProxyRequired)) => {
-            let headers = [("qmix-repeated-tip", "0")];
+            let headers = [("qmix-repeated-tip", "")];
             Ok((StatusCode::CONFLICT, headers, error.to_string()).into_response())
         }
         Err(error @ SendError::Input(_)) => Err((StatusCode::BAD_REQUEST, error.to_plain_text())),
@@ -176,11 +202,12 @@ async fn cancel_tip(
     Query(SeenProgress { saved_part_count }): Query<SeenProgress>,
 ) -> ApiResult<StatusCode> {
     let tips = state.scheduler.get_status().tips;
+    let entry_name = state.find_entry_name(|tip| tip.id == id);
     let has_left = saved_part_count > 0 || tips.iter().any(|tip| tip.id == id && tip.has_packet);
     match state.scheduler.cancel_remaining_parts(id, saved_part_count).await {
         Ok(true) => {
             let mut passphrases = state.lock_passphrases();
-            let is_void = |item: &&mut NewPassphrase| item.tip_id == id && !has_left;
+            let is_void = |item: &&mut NewPassphrase| item.entry_name == entry_name && !has_left;
             passphrases.iter_mut().filter(is_void).for_each(|item| item.passphrase = None);
             Ok(StatusCode::NO_CONTENT)
         }
@@ -192,9 +219,25 @@ async fn cancel_tip(
     }
 }
 
-async fn forget_passphrase(Loaded(state): Loaded, Path(id): Path<TipId>) -> StatusCode {
-    state.lock_passphrases().retain(|item| item.tip_id != id);
+async fn forget_passphrase(Loaded(state): Loaded, Path(entry_name): Path<String>) -> StatusCode {
+    state.lock_passphrases().retain(|item| item.entry_name != entry_name);
     StatusCode::NO_CONTENT
+}
+
+#[derive(Deserialize)]
+struct ShownPassphrase {
+    words: String,
+    mailbox: String,
+}
+
+/// Takes back the passphrase that a tab shows from an earlier run, so that it survives a reload.
+async fn restore_passphrase(
+    Loaded(state): Loaded,
+    Path(entry_name): Path<String>,
+    Json(ShownPassphrase { words, mailbox }): Json<ShownPassphrase>,
+) -> ApiResult<StatusCode> {
+    state.add_passphrase(entry_name, mailbox, parse_passphrase(&words)?);
+    Ok(StatusCode::NO_CONTENT)
 }
 
 async fn confirm_tip(

@@ -31,10 +31,12 @@ const PAGE: Page = Page {
         ("/page.js", include_str!("page/page.js")),
         ("/api.js", include_str!("page/api.js")),
         ("/form.js", include_str!("page/form.js")),
+        ("/history.js", include_str!("page/history.js")),
         ("/mailboxes.js", include_str!("page/mailboxes.js")),
         ("/passphrases.js", include_str!("page/passphrases.js")),
         ("/replies.js", include_str!("page/replies.js")),
         ("/status.js", include_str!("page/status.js")),
+        ("/submissions.js", include_str!("page/submissions.js")),
         ("/text.js", include_str!("page/text.js")),
         ("/tips.js", include_str!("page/tips.js")),
     ],
@@ -173,6 +175,13 @@ async fn serve_page(
     let unsaved_count = tips.iter().filter(|tip| tip.state != TipState::Saved).count();
     if unsaved_count > 0 {
         errln!("tips without a receipt: {unsaved_count}; run this command again to continue");
+    }
+    let passphrase_count = page_state.count_new_passphrases();
+    if passphrase_count > 0 {
+        errln!(
+            "passphrases that are not confirmed as written down: {passphrase_count}; only an open \
+             tab still has them"
+        );
     }
     server_result
 }

@@ -1,29 +1,39 @@
 // Requests to `qmix source serve`.
 
-import { fetchVerified } from "./request.js";
+import { verifyServer } from "./request.js";
 
 /** A suspended program accepts connections and never answers. The polls report that, and other requests wait. */
 const GET_TIMEOUT_MS = 3000;
 
-/** The program has refused the request, with the HTTP status in `cause`. After any other error, its outcome is unknown. */
+/** The program has refused the request, with the HTTP status in `cause`. */
 export class RefusalError extends Error {
-  /** @type {number | null} The number of the listed tip that a refused one repeats, or 0 for a tip of another process. */
-  repeatedTipNumber = null;
+  /** @type {string | null} The entry of the listed tip that a refused one repeats, or "" for a tip of another process. */
+  originalName = null;
 }
 
+/** The request has not left the tab. */
+export class NotSentError extends Error {}
+
+/** After an error that is neither a `RefusalError` nor a `NotSentError`, the request's outcome is unknown. */
 export async function requestApi(method, path, body) {
   const options = { method, headers: { "content-type": "application/json" }, body: JSON.stringify(body) };
   const signal = method === "GET" ? AbortSignal.timeout(GET_TIMEOUT_MS) : null;
-  const response = await fetchVerified(`api/${path}`, { ...options, signal });
+  await verifyServer(signal).catch((cause) => {
+    throw new NotSentError("the program is not running", { cause });
+  });
+  const response = await fetch(`api/${path}`, { ...options, signal });
   if (!response.ok) {
     const error = new RefusalError(await response.text(), { cause: response.status });
-    if (response.headers.has("qmix-repeated-tip")) error.repeatedTipNumber = Number(response.headers.get("qmix-repeated-tip"));
+    error.originalName = response.headers.get("qmix-repeated-tip");
     throw error;
   }
   return response.status === 204 ? null : response.json();
 }
 
+/** @param {unknown} error */
+export const isOutcomeKnown = (error) => error instanceof RefusalError || error instanceof NotSentError;
+
 /** Returns the end of a sentence that explains an error of `requestApi`. */
 export function describeError(error) {
-  return error instanceof RefusalError ? error.message.replace(/[^?]$/, "$&.") : "the program did not answer.";
+  return isOutcomeKnown(error) ? error.message.replace(/[^?]$/, "$&.") : "the program did not answer.";
 }

@@ -7,7 +7,7 @@ import { chooseMailbox } from "./mailboxes.js";
 import { hasVisiblePassphrase } from "./passphrases.js";
 import { closeConversation, conversation, openConversation } from "./replies.js";
 import { addStatusListener, isStarting, isStopped, latestStatus, pollStatus } from "./status.js";
-import { hasUndecidedTip, hasUndeletedTip, listActiveTips } from "./tips.js";
+import { hasPassphraseNotice, hasUndecidedTip, hasUndeletedTip, listActiveTips } from "./tips.js";
 
 const viewButtons = getElement("views").querySelectorAll("button");
 const hasUnfinishedTip = () => listActiveTips().length > 0 || hasUndecidedTip() || hasUndeletedTip() || latestStatus?.locked_tip_count > 0;
@@ -52,12 +52,14 @@ function describeClosingProgram() {
   const isSending = listActiveTips().length > 0;
   const outcome = latestStatus?.keeps_text
     ? "your tips stay encrypted on this computer and continue when you start it again."
-    : "you may have to write your tips again.";
+    : "the text of your tips is lost, and the next run says which of them did not leave.";
   if (isStarting) return "Nothing is being sent yet, so you can close the program.";
-  if (isStopped) return isSending ? `The program stopped before every tip was saved, so ${outcome}` : "The program has stopped.";
+  if (isStopped) {
+    return hasUnfinishedTip() ? `The program stopped before this page saw every tip saved. Unless they are saved, ${outcome}` : "The program has stopped.";
+  }
   if (isSubmitting) return "Please keep the program running until your tip is listed and saved.";
   if (hasUndeletedTip()) return "Please keep the program running until the discarded tip is deleted, or the next run sends it.";
-  if (hasUndecidedTip()) return "A tip waits for your decision above, and nothing more of it is sent until you choose.";
+  if (hasUndecidedTip()) return `A tip waits for your decision above. If the program stops before it is saved, ${outcome}`;
   if (isSending) return `Please keep the program running until every tip is saved. If it stops earlier, ${outcome}`;
   if (latestStatus.locked_tip_count > 0) return "Please keep the program running. It continues the other copy’s tips when that one ends.";
   const advice = latestStatus.next_slot_seconds === null ? "" : " Leaving it running for a while hides what you used it for.";
@@ -67,14 +69,15 @@ function describeClosingProgram() {
 function renderClosingAdvice() {
   getElement("quit").hidden = isStopped && !isStarting;
   let tabAdvice = "You can close this tab.";
-  if (hasDraft()) tabAdvice = "Closing this tab discards the text that you have not sent.";
+  if (hasPassphraseNotice()) tabAdvice = "Before you close this tab, read the notice about a passphrase above.";
+  if (hasDraft()) tabAdvice = "Closing this tab discards the text in the form.";
   if (hasVisiblePassphrase()) tabAdvice = "Keep this tab open until you have written down your passphrase.";
   setText(getElement("closing-advice"), `${tabAdvice}\n\n${describeClosingProgram()}`);
   getElement("closing-advice").classList.toggle("warning", hasDraft() || hasVisiblePassphrase() || hasUnfinishedTip());
 }
 
 async function quitProgram() {
-  if (hasUnfinishedTip() && !confirm(`${describeClosingProgram()} Close it anyway?`)) return;
+  if ((isSubmitting || hasUnfinishedTip()) && !confirm(`${describeClosingProgram()} Close it anyway?`)) return;
   // The program may exit before it responds. The next poll shows whether it has stopped.
   await requestApi("POST", "quit").catch(() => null);
 }

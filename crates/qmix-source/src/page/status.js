@@ -7,17 +7,19 @@ import { formatNumber } from "./text.js";
 
 const POLL_INTERVAL_MS = 700;
 const STOPPED_TEXT =
-  "The program has stopped or does not answer, so nothing is being sent. Start it again. " +
+  "The program has stopped or does not answer. It sends nothing while it is stopped, so start it again. " +
   "If this page does not continue then, open the address that the program shows.";
 const COVER_ON_TEXT =
   "The program sends packets at regular intervals, and a tip replaces one of them. Someone who watches " +
   "your connection can see that you run it, but not whether you sent a tip or read an answer. Leave it running before and after.";
 const COVER_OFF_TEXT = "Cover is off. Someone who watches your connection can see when you send a tip.";
-export const TRACING_RISK_TEXTS = {
-  overload: "the network is overloaded and everyone sends less often",
-  several_cascades: "the network spreads its users over several sets of relays",
-  long_interval: "the network’s operator has everyone send less often",
-  slow_link: "your connection is too slow for the program’s packets",
+const OPERATOR_OUTLOOK = "Only the operator can change that, so waiting is unlikely to help.";
+/** For each risk: its cause, and whether a tip that is held back can expect it to end. */
+export const TRACING_RISKS = {
+  overload: { cause: "the network is overloaded and everyone sends less often", outlook: "It leaves by itself when the overload is over." },
+  several_cascades: { cause: "the network spreads its users over several sets of relays", outlook: OPERATOR_OUTLOOK },
+  long_interval: { cause: "the network’s operator has everyone send less often", outlook: OPERATOR_OUTLOOK },
+  slow_link: { cause: "your connection is too slow for the program’s packets", outlook: "It leaves by itself only on a faster connection." },
 };
 
 /** @type {any} The JSON of the program's last status, or null before the first. */
@@ -62,8 +64,8 @@ function describeProblems({ refusal, tracing_risk, proxy_tip_count, locked_tip_c
   const hours = Math.round(Math.abs(clock_error_minutes) / 60);
   return [
     refusal && `Tips cannot leave right now: ${refusal}.`,
-    tracing_risk && `A long tip or a follow-up is easier to trace now, because ${TRACING_RISK_TEXTS[tracing_risk]}. ` +
-      "The program holds back later parts and follow-ups unless you choose to send them.",
+    tracing_risk && `A long tip or a follow-up is easier to trace now, because ${TRACING_RISKS[tracing_risk].cause}. ` +
+      "The program holds them back unless you choose to send them.",
     proxy_tip_count > 0 && `The Tor edition of the program has ${formatCount(proxy_tip_count, "unsent tip")} on this computer. ` +
       "This edition does not use Tor, so start that one to continue.",
     locked_tip_count > 0 && `Another copy of the program has ${formatCount(locked_tip_count, "unsaved tip")}. ` +

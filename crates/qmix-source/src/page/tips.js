@@ -1,9 +1,10 @@
 // The list of this run's tips and of those that earlier runs left, newest first.
 
-import { describeError, requestApi } from "./api.js";
+import { describeError, isOutcomeKnown, requestApi } from "./api.js";
 import { cloneTemplate, getElement, selectElement, setOptionalText, setText } from "./dom.js";
-import { closeTipPassphrase } from "./passphrases.js";
-import { addStatusListener, isStopped, latestStatus, refreshStatus, TRACING_RISK_TEXTS } from "./status.js";
+import { isListed, knownTips } from "./history.js";
+import { closePassphrase, mayHaveLostPassphrase, renderPassphrases } from "./passphrases.js";
+import { addStatusListener, isStopped, latestStatus, refreshStatus, TRACING_RISKS } from "./status.js";
 import { formatDuration } from "./text.js";
 
 /** For each tip state: the badge's text and style, the explanation, and the labels of its buttons. */
@@ -23,8 +24,8 @@ const TIP_STATES = {
   },
   traceable: {
     label: "Held back", style: "danger", discard: "Discard", confirm: "Send it anyway", confirmPath: "/risk",
-    explain: (tip) => `Not sent, because ${TRACING_RISK_TEXTS[tip.reason]}. A newsroom that works with someone who watches ` +
-      "the network could then trace a long tip or a follow-up to you. It leaves by itself when that is over.",
+    explain: (tip) => `Not sent, because ${TRACING_RISKS[tip.reason].cause}. A newsroom that works with someone who watches ` +
+      `the network could then trace a long tip or a follow-up to you. ${TRACING_RISKS[tip.reason].outlook}`,
   },
   saved: {
     label: "Saved", style: "success",
@@ -34,6 +35,10 @@ const TIP_STATES = {
   failed: {
     label: "Not sent", style: "danger", discard: "Dismiss",
     explain: (tip) => `This tip will not be delivered: ${tip.reason}.`,
+  },
+  abandoned: {
+    label: "Unconfirmed", style: "danger", discard: "Dismiss",
+    explain: () => "It cannot be sent again, and its first attempt may have arrived. Writing it again could deliver it twice.",
   },
   partly_sent: {
     label: "Partly sent", style: "danger", discard: "Dismiss",
@@ -61,6 +66,15 @@ const TIP_STATES = {
     explain: (tip) => `This run sends nothing more of it, but the next one would, because its file cannot be deleted: ${tip.reason}. ` +
       "The program keeps trying.",
   },
+  ended: {
+    label: "Probably saved", style: "warning",
+    explain: () => "The program stopped before this page saw the result, and the tip no longer waits on this computer. So it is saved, " +
+      "unless you discarded it or were told elsewhere that it failed. Writing it again could deliver it twice.",
+  },
+  elsewhere: {
+    label: "Unknown", style: "danger",
+    explain: () => "This run of the program does not have it. It may be saved, or be the tip that the notice at the top mentions.",
+  },
   unknown: {
     label: "Unknown", style: "danger",
     explain: () => "This page cannot tell what has happened to this tip until the program runs again.",
@@ -69,17 +83,20 @@ const TIP_STATES = {
 
 const tipElements = new Map();
 const isWaiting = ({ state }) => state === "queued" || state === "refused";
+const isActive = (tip) => isWaiting(tip) || tip.state === "pending";
 const countUnsavedParts = ({ progress: [partIndex, partCount] }) => partCount - partIndex;
 
-export const listActiveTips = () => latestStatus?.tips.filter((tip) => isWaiting(tip) || tip.state === "pending") ?? [];
+export const listActiveTips = () => latestStatus?.tips.filter(isActive) ?? [];
 export const hasUndecidedTip = () => latestStatus?.tips.some(({ state }) => TIP_STATES[state].confirm) ?? false;
 export const hasUndeletedTip = () => latestStatus?.tips.some(({ state }) => state === "undeleted") ?? false;
-export const revealTip = (id) => tipElements.get(id)?.scrollIntoView({ block: "nearest" });
+export const hasPassphraseNotice = () => listActiveTips().some(mayHaveLostPassphrase);
+export const revealTip = (entryName) => tipElements.get(entryName)?.scrollIntoView({ block: "nearest" });
 
 /** Estimates the time of a future packet of a tip. The next one has `slotIndex` 0. */
 function describeSlotTime(slotIndex) {
   const { next_tip_seconds, tip_interval_seconds } = latestStatus;
   if (latestStatus.refusal) return "when the problem above is over";
+  if (latestStatus.tracing_risk === "slow_link") return "when your connection has room for it";
   if (next_tip_seconds === null) return "within a minute";
   const seconds = next_tip_seconds + slotIndex * tip_interval_seconds;
   // The list is a live region, so its text changes rarely.
@@ -87,21 +104,31 @@ function describeSlotTime(slotIndex) {
   return seconds <= 45 ? "in about half a minute" : `in ${formatDuration(seconds)}`;
 }
 
-function describeWait(tip) {
-  return describeSlotTime(latestStatus.tips.filter(isWaiting).indexOf(tip));
+/** An active tip without a `queue_index` is in a slot, and its receipt starts the gap before the next tip. */
+function describeWait({ queue_index }) {
+  if (queue_index === null) return latestStatus.refusal ? describeSlotTime(0) : "as soon as the network answers";
+  return describeSlotTime(queue_index + Number(listActiveTips().some((other) => other.queue_index === null)));
+}
+
+/** @param {any} tip */
+function describeLostPassphrase(tip) {
+  if (!mayHaveLostPassphrase(tip) || tip.state === "failed") return "";
+  const canRewrite = TIP_STATES[tip.state].discard === "Discard" && tip.progress[0] === 0 && !tip.has_packet;
+  return "If this tip had a new passphrase that you have not written down, that is lost, and you cannot read an answer." +
+    (canRewrite ? " In that case, discard the tip before it leaves, and write it again." : "");
 }
 
 function describeTip(tip) {
   const [partIndex, partCount] = tip.progress;
   const explanation = TIP_STATES[tip.state].explain(tip);
-  if (partCount === 1 || tip.state === "saved" || tip.state === "partly_sent") return explanation;
+  if (partCount === 1 || ["saved", "partly_sent", "ended", "elsewhere"].includes(tip.state)) return explanation;
   // The active tips take the slots in rotation.
   const [activeTips, unsavedCount] = [listActiveTips(), countUnsavedParts(tip)];
   const slotCount = activeTips.reduce((sum, other) => sum + Math.min(countUnsavedParts(other), unsavedCount), 0);
   return [
     partIndex > 0 && "The earlier parts are saved and cannot be taken back.",
     `Part ${partIndex + 1} of ${partCount}: ${explanation}`,
-    unsavedCount > 1 && activeTips.includes(tip) && `The last part leaves ${describeSlotTime(slotCount - 1)}.`,
+    unsavedCount > 1 && isActive(tip) && `The last part leaves ${describeSlotTime(slotCount - 1)}.`,
   ].filter(Boolean).join(" ");
 }
 
@@ -116,7 +143,8 @@ async function changeTip(event, method, path, body) {
     getElement("tips-heading").focus({ preventScroll: true });
     return true;
   } catch (error) {
-    setOptionalText("tips-error", `The tip was not ${method === "DELETE" ? "discarded" : "changed"}: ${describeError(error)}`);
+    const outcome = isOutcomeKnown(error) ? "was not" : "may or may not be";
+    setOptionalText("tips-error", `The tip ${outcome} ${method === "DELETE" ? "discarded" : "changed"}: ${describeError(error)}`);
     return false;
   } finally {
     await refreshStatus();
@@ -124,13 +152,14 @@ async function changeTip(event, method, path, body) {
 }
 
 /** The program refuses if more parts are saved than `tip` shows. */
-async function discardTip(event, { id, number, progress: [savedCount, partCount], has_packet }) {
+async function discardTip(event, { id, entry_name, number, progress: [savedCount, partCount], has_packet }) {
   if (!(await changeTip(event, "DELETE", `${id}?saved_part_count=${savedCount}`))) return;
+  knownTips.delete(entry_name);
   const arrivals = [
     savedCount > 0 && `The newsroom gets ${savedCount} of its ${partCount} parts, which had already left.`,
     has_packet && `${partCount > 1 ? `Part ${savedCount + 1}` : "It"} had been sent without a confirmation, and may have arrived.`,
   ].filter(Boolean);
-  if (arrivals.length === 0) closeTipPassphrase(id);
+  if (arrivals.length === 0) closePassphrase(entry_name);
   const result = arrivals.join(" ") || "Nothing of it has left. If it had a new passphrase, that gets no answer.";
   setOptionalText("discard-result", `Tip ${number} is discarded. ${result}`);
 }
@@ -141,39 +170,52 @@ function renderButton(button, label, handleClick) {
   button.onclick = handleClick;
 }
 
+/** @param {string} entryName */
+function forgetTip(entryName) {
+  knownTips.delete(entryName);
+  renderTips();
+  getElement("tips-heading").focus({ preventScroll: true });
+}
+
 function renderTip(tip) {
-  if (!tipElements.has(tip.id)) {
-    const element = cloneTemplate("tip-template");
-    const name = `${tip.kind === "tip" ? "Tip" : "Tip or cover"} ${tip.number}`;
-    selectElement(element, "strong").textContent = tip.mailbox ? `${name}, to ${tip.mailbox}` : `${name}, from an earlier run`;
-    getElement("tips").prepend(element);
-    tipElements.set(tip.id, element);
+  if (!tipElements.has(tip.entry_name)) {
+    tipElements.set(tip.entry_name, cloneTemplate("tip-template"));
+    getElement("tips").prepend(tipElements.get(tip.entry_name));
   }
-  const element = tipElements.get(tip.id);
+  const element = tipElements.get(tip.entry_name);
+  const name = `${tip.kind === "tip" ? "Tip" : "Tip or cover"} ${tip.number}`;
+  setText(selectElement(element, "strong"), tip.mailbox ? `${name}, to ${tip.mailbox}` : `${name}, from an earlier run`);
   const { label, style, discard, confirm, confirmPath } = TIP_STATES[tip.state];
   const badge = selectElement(element, ".badge");
   setText(badge, label);
   badge.className = `badge ${style}`;
   setText(selectElement(element, "p"), describeTip(tip));
+  const [notice, noticeText] = [selectElement(element, ".notice"), describeLostPassphrase(tip)];
+  setText(notice, noticeText);
+  notice.hidden = !noticeText;
   renderButton(selectElement(element, ".confirm"), confirm,
     (event) => changeTip(event, "POST", tip.id + (confirmPath ?? ""), tip.reason ?? []));
-  renderButton(selectElement(element, ".discard"), discard, (event) => discardTip(event, tip));
+  if (isListed(tip)) renderButton(selectElement(element, ".discard"), discard, (event) => discardTip(event, tip));
+  else renderButton(selectElement(element, ".discard"), "Dismiss", (event) => event.detail > 1 || forgetTip(tip.entry_name));
 }
 
-function getShownState({ state, progress: [savedCount] }) {
-  if (isStopped && state !== "saved") return "unknown";
-  return state === "failed" && savedCount > 0 ? "partly_sent" : state;
+function getShownState({ state, has_packet, progress: [savedCount] }) {
+  if (isStopped && state !== "saved" && state !== "ended") return "unknown";
+  if (state !== "failed") return state;
+  if (has_packet) return "abandoned";
+  return savedCount > 0 ? "partly_sent" : state;
 }
 
 function renderTips() {
-  const tips = latestStatus?.tips ?? [];
-  for (const tip of tips) renderTip({ ...tip, state: getShownState(tip) });
-  for (const [id, element] of tipElements) {
-    if (tips.some((tip) => tip.id === id)) continue;
+  for (const tip of knownTips.values()) renderTip({ ...tip, state: getShownState(tip) });
+  for (const [entryName, element] of tipElements) {
+    if (knownTips.has(entryName)) continue;
     element.remove();
-    tipElements.delete(id);
+    tipElements.delete(entryName);
   }
-  getElement("no-tips").hidden = tips.length > 0;
+  getElement("no-tips").hidden = knownTips.size > 0;
 }
 
+// The passphrases come first, since a row says whether its passphrase may be lost.
+addStatusListener(() => isStopped || renderPassphrases());
 addStatusListener(renderTips);
