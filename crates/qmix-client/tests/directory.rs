@@ -16,8 +16,9 @@ use qmix_protocol::directory::{
     SignedDirectory,
 };
 use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 const AUTHORITY_SEED: u8 = 100;
 
@@ -129,6 +130,35 @@ async fn later_mirror_replaces_one_that_stalls_fails_or_forges() {
     // A stalled download fails only after 10 s.
     let loaded = timeout(Duration::from_secs(9), load_directory(&config)).await.unwrap().unwrap();
     assert_eq!((loaded.directory.version, loaded.warning.is_none()), (2, true));
+}
+
+/// Serves `file` in chunks of `chunk_length` bytes. Returns whether the client took all of them.
+async fn serve_slowly(listener: TcpListener, file: &[u8], chunk_length: usize) -> bool {
+    let mut stream = listener.accept().await.unwrap().0;
+    assert!(stream.read(&mut [0; 1024]).await.unwrap() > 0);
+    let header = format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n", file.len());
+    for chunk in [header.as_bytes()].into_iter().chain(file.chunks(chunk_length)) {
+        if stream.write_all(chunk).await.is_err() {
+            return false;
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+    true
+}
+
+#[tokio::test]
+async fn slower_of_two_downloads_is_cancelled() {
+    let file = encode_directory(1, AUTHORITY_SEED);
+    let bind = || TcpListener::bind("127.0.0.1:0");
+    let (slower, faster) = (bind().await.unwrap(), bind().await.unwrap());
+    let format_url = |listener: &TcpListener| format!("http://{}/", listener.local_addr().unwrap());
+    let mirrors = vec![format_url(&faster).parse().unwrap()];
+    let config = ClientConfig { mirrors, ..build_config(&format_url(&slower)) };
+    tokio::select! {
+        is_complete = serve_slowly(slower, &file, 1) => assert!(!is_complete),
+        _ = serve_slowly(faster, &file, 4) => panic!("both downloads ran until one ended"),
+        result = load_directory(&config) => panic!("the load ended: {:?}", result.err()),
+    }
 }
 
 #[tokio::test]

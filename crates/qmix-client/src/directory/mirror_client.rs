@@ -7,7 +7,7 @@ use std::time::Duration;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Empty};
-use hyper::body::Incoming;
+use hyper::body::{Body, Incoming};
 use hyper::header::AUTHORIZATION;
 use hyper::{Request, Uri};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
@@ -29,7 +29,7 @@ use crate::tls::build_relay_config;
 const DIRECT_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Tor may have to build a circuit first.
 const PROXY_STALL_TIMEOUT: Duration = Duration::from_secs(45);
-const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(120);
+pub(super) const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The roots that the system has stored, and Mozilla's, since Windows stores a root only after its
 /// first use.
@@ -85,11 +85,12 @@ impl MirrorClient {
     }
 
     /// Requests `url` from the client's server. Passes the body to `append_chunk` until it ends, or
-    /// until that returns `false`. Returns whether it has ended.
+    /// until that returns `false`. Each chunk comes with the number of bytes after it, if the server
+    /// has announced a length. Returns whether the body has ended.
     pub async fn download_file(
         &self,
         url: &str,
-        mut append_chunk: impl FnMut(&[u8]) -> bool,
+        mut append_chunk: impl FnMut(&[u8], Option<u64>) -> bool,
     ) -> Result<bool, String> {
         let deadline = Instant::now() + DOWNLOAD_TIMEOUT;
         let mut request = Request::get(url);
@@ -110,7 +111,8 @@ impl MirrorClient {
         }
         let mut body: Incoming = response.into_body();
         while let Some(frame) = self.wait_for_progress(deadline, body.frame()).await? {
-            if !append_chunk(&frame.map_err(describe_error)?.into_data().unwrap_or_default()) {
+            let chunk = frame.map_err(describe_error)?.into_data().unwrap_or_default();
+            if !append_chunk(&chunk, body.size_hint().exact()) {
                 return Ok(false);
             }
         }
@@ -170,7 +172,7 @@ mod tests {
             let accept_user = |username, _| Some(username);
             Socks5ServerProtocol::accept_password_auth(stream, accept_user).await.unwrap().1
         };
-        let download = || client.download_file(url, |_| true);
+        let download = || client.download_file(url, |_, _| true);
         let (_, _, first, second) =
             tokio::join!(download(), download(), read_username(), read_username());
         assert_ne!(first, second);

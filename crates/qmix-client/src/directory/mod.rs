@@ -1,6 +1,7 @@
 //! Fetching, verifying and caching the directory.
 
 pub mod download;
+mod hedging;
 pub(crate) mod mirror_client;
 
 use std::fmt::Display;
@@ -8,14 +9,15 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
+use futures_util::FutureExt;
 use qmix_crypto::Digest;
 use qmix_protocol::directory::{Directory, DirectoryError, MAX_DIRECTORY_BYTES, SignedDirectory};
 use tokio::sync::watch;
 
 use crate::config::{ClientConfig, DirectoryLocation};
 use crate::files::{FileError, read_bytes, write_public_file};
+use download::download_with_progress;
+use hedging::{HedgedDownloads, SharedProgress};
 
 /// The path at which every relay serves its directory file, and accepts a newer one.
 pub const RELAY_FILE_PATH: &str = "/v1/directory";
@@ -25,8 +27,6 @@ pub const RELAY_VERSION_PATH: &str = "/v1/directory/version";
 /// Time after which another mirror is asked. Several fit in the time for which a source waits.
 const DIRECT_HEDGE_DELAY: Duration = Duration::from_secs(1);
 const PROXY_HEDGE_DELAY: Duration = Duration::from_secs(3);
-/// More downloads would slow each other on a narrow link.
-const MAX_CONCURRENT_DOWNLOADS: usize = 3;
 
 #[derive(Debug, thiserror::Error)]
 pub enum LoadError {
@@ -106,34 +106,33 @@ impl DirectoryLoader {
             || self.get_directory().is_some_and(|known| known.version >= min_version);
         let delay =
             if self.config.proxy.is_some() { PROXY_HEDGE_DELAY } else { DIRECT_HEDGE_DELAY };
-        let mut locations = self.config.order_locations().into_iter();
-        let (mut downloads, mut first_error) = (FuturesUnordered::new(), None);
-        loop {
-            if downloads.len() < MAX_CONCURRENT_DOWNLOADS
-                && let Some(location) = locations.next()
-            {
-                downloads.push(self.fetch_file(location, cached_bytes));
-            }
-            match tokio::time::timeout(delay, downloads.next()).await {
-                Ok(Some(Ok(()))) if has_min_version() => return Ok(()),
-                Ok(Some(Err(error @ LoadError::File(_)))) => return Err(error),
-                Ok(Some(Err(error))) => first_error = first_error.or(Some(error)),
-                Ok(None) => return first_error.map_or(Ok(()), Err),
-                Ok(Some(Ok(()))) | Err(_) => {}
+        let locations = self.config.order_locations();
+        let mut downloads = HedgedDownloads::new(locations.len(), delay, |index, progress| {
+            self.fetch_file(locations[index], cached_bytes, progress).boxed()
+        });
+        let mut first_error = None;
+        while let Some(result) = downloads.wait_for_result().await {
+            match result {
+                Ok(()) if has_min_version() => return Ok(()),
+                Ok(()) => {}
+                Err(error @ LoadError::File(_)) => return Err(error),
+                Err(error) => first_error = first_error.or(Some(error)),
             }
         }
+        first_error.map_or(Ok(()), Err)
     }
 
     async fn fetch_file(
         &self,
         location: &DirectoryLocation,
         cached_bytes: Option<&[u8]>,
+        progress: SharedProgress,
     ) -> Result<(), LoadError> {
         let bytes = match location {
             DirectoryLocation::Path(path) => Some(read_bytes(path, MAX_DIRECTORY_BYTES)?),
             DirectoryLocation::Url(url) => {
                 let (proxy, known) = (self.config.proxy.as_deref(), self.get_directory());
-                let result = download::download_file(url, proxy, known.as_deref()).await;
+                let result = download_with_progress(url, proxy, known.as_deref(), progress).await;
                 result.map_err(|cause| LoadError::Download { url: url.to_string(), cause })?
             }
         };

@@ -52,7 +52,7 @@ async fn download_file(
     path: String,
 ) -> Option<Arc<ReplyFile>> {
     let mut bytes = Vec::new();
-    let append_chunk = |chunk: &[u8]| {
+    let append_chunk = |chunk: &[u8], _| {
         bytes.extend_from_slice(chunk);
         bytes.len() <= MAX_FILE_BYTES
     };
