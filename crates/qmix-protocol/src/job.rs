@@ -3,13 +3,14 @@
 use std::fmt;
 
 use bytes::Bytes;
-use qmix_crypto::{Chunk, Digest};
+use qmix_crypto::{Chunk, Digest, HandoffKey};
 
 use crate::api::InclusionResponse;
 use crate::blob::{Blob, BlobId, Manifest};
 use crate::fragment::Fragment;
 use crate::ids::{BatchNumber, Epoch, MemberIndex, MemberSet, RequestId};
 use crate::ledger::block::VerifiedBlock;
+use crate::message::attestation::OutputSummary;
 use crate::message::repair::CopyResponse;
 use crate::message::transfer::{Header, ObjectId};
 
@@ -71,6 +72,14 @@ pub enum JobOutput {
     Entry(EntryOutput),
     Transfer(TransferOutput),
     Repair(RepairOutput),
+    Handoff(DecryptedInput),
+}
+
+/// The upstream group's output for `batch`, or `None` if its ciphertext is invalid.
+#[derive(Debug)]
+pub struct DecryptedInput {
+    pub batch: BatchNumber,
+    pub input: Option<Blob>,
 }
 
 #[derive(derive_more::Debug)]
@@ -121,9 +130,7 @@ pub enum MixingOutput {
     },
     Merged {
         batch: BatchNumber,
-        output: Blob,
-        packet_count: u32,
-        fragment: Fragment,
+        output: MergedOutput,
     },
     Indexed {
         batch: BatchNumber,
@@ -134,6 +141,21 @@ pub enum MixingOutput {
         epoch: Epoch,
         hashes: Blob,
     },
+}
+
+/// What a holder of the last layer keeps of its group's output.
+#[derive(Debug)]
+pub struct MergedOutput {
+    pub summary: OutputSummary,
+    /// Its fragment of the output, which is encrypted unless this is the exit.
+    pub fragment: Fragment,
+    pub destination: OutputDestination,
+}
+
+#[derive(Debug)]
+pub enum OutputDestination {
+    NextGroup(HandoffKey),
+    BucketStore(Blob),
 }
 
 /// What a member keeps of its run of consecutive layers on one slice.

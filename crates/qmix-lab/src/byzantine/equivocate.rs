@@ -11,7 +11,8 @@ use qmix_protocol::{BatchNumber, Input, MemberSet, Message, Peer, entry, handoff
 
 use super::adversary::{Adversary, Attack};
 use super::forgery::{
-    ReportPool, alter_digest, alter_report, forge_fragment, fork_block, send_proposal, send_votes,
+    ReportPool, alter_digest, alter_key, alter_report, forge_fragment, fork_block, send_proposal,
+    send_votes,
 };
 
 #[derive(Default)]
@@ -115,6 +116,7 @@ fn alter_handoff(adversary: &Adversary, message: handoff::Message) -> Option<Mes
             let certificate = forge_certificate(adversary, &certificate, statement);
             BatchCertificate(certificate)
         }
+        Key { batch, key } => Key { batch, key: alter_key(&key) },
         AcceptanceSignature { mut statement, .. } => {
             statement.digest = alter_digest(statement.digest);
             AcceptanceSignature { signature: signer.sign_bls(&statement), statement }

@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use qmix_crypto::packet::{BODY_BYTES, POSTED_PACKET_BYTES, sign_packet};
-use qmix_crypto::{Chunk, Digest, MerkleTree, hash_packet, hash_value};
+use qmix_crypto::{Chunk, Digest, HandoffKey, MerkleTree, hash_packet, hash_value};
 use qmix_protocol::agreement::{self, Phase, ViewMessage, VoteStatement, hash_proposal};
 use qmix_protocol::committee::{Committee, Signer};
 use qmix_protocol::entry::{Block, BlockHeader};
+use qmix_protocol::job::{JobOutput, MixingOutput, OutputDestination};
 use qmix_protocol::report::{Report, SignedReport, Value};
 use qmix_protocol::transfer::{self, ChunkSummary, Header, ObjectId};
-use qmix_protocol::{BatchNumber, Epoch, MemberIndex, Peer};
+use qmix_protocol::{BatchNumber, Epoch, Input, MemberIndex, Peer};
 use rand::rngs::StdRng;
 use rand::{CryptoRng, SeedableRng};
 
@@ -19,6 +20,21 @@ use super::adversary::Adversary;
 /// Returns a wrong digest. Colluders get the same one.
 pub(crate) fn alter_digest(digest: Digest) -> Digest {
     hash_value("qmix-lab/altered-digest", &digest)
+}
+
+/// Returns a wrong key. Colluders get the same one.
+pub(crate) fn alter_key(key: &HandoffKey) -> HandoffKey {
+    borsh::from_slice(&hash_value("qmix-lab/altered-key", key).0).expect("a key has 32 bytes")
+}
+
+/// Returns the batch and the key of the handoff that `input` lets the member push.
+pub(crate) fn find_withheld_key(input: &Input) -> Option<(BatchNumber, &HandoffKey)> {
+    let Input::JobFinished(JobOutput::Mixing(MixingOutput::Merged { batch, output })) = input
+    else {
+        return None;
+    };
+    let OutputDestination::NextGroup(key) = &output.destination else { return None };
+    Some((*batch, key))
 }
 
 /// Inverts the byte at `offset` modulo the length.

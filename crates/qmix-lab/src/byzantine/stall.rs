@@ -65,6 +65,7 @@ fn get_advanced_batch(message: &Message) -> Option<BatchNumber> {
         Message::Handoff(message) => Some(match &**message {
             handoff::Message::BatchSignature { statement, .. } => statement.position.number,
             handoff::Message::BatchCertificate(item) => item.statement.position.number,
+            handoff::Message::Key { batch, .. } => *batch,
             handoff::Message::AcceptanceSignature { statement, .. } => statement.position.number,
             handoff::Message::AcceptanceCertificate(item) => item.statement.position.number,
             _ => return None,

@@ -3,11 +3,13 @@
 use qmix_crypto::hash_packet;
 use qmix_crypto::packet::POSTED_PACKET_BYTES;
 use qmix_protocol::api::Request;
-use qmix_protocol::{Input, Message, Peer, entry};
+use qmix_protocol::{Input, Message, Peer, entry, handoff};
 use rand::Rng;
 
 use super::adversary::{Adversary, Attack};
-use super::forgery::{alter_bytes, alter_digest, forge_child_block, forge_fragment};
+use super::forgery::{
+    alter_bytes, alter_digest, alter_key, find_withheld_key, forge_child_block, forge_fragment,
+};
 
 /// The fraction of submitted packets that the gateway alters.
 const ALTERED_SUBMISSION_FRACTION: f64 = 0.1;
@@ -24,6 +26,14 @@ impl Attack for Tamper {
             *packet = alter_bytes(packet, adversary.rng.random::<u16>().into());
             *packet_hash = hash_packet(packet);
             adversary.count_action();
+        }
+        // A wrong key is ahead of the honest ones, which wait for the certificate.
+        if let Some((batch, key)) = find_withheld_key(&input) {
+            let mut peers = adversary.list_linked_peers();
+            peers.retain(|peer| peer.group > adversary.own_group());
+            for peer in peers {
+                adversary.send_message(peer, handoff::Message::Key { batch, key: alter_key(key) });
+            }
         }
         Some(input)
     }
@@ -47,6 +57,11 @@ impl Attack for Tamper {
             Message::Attestation(mut attestation) => {
                 attestation.summary.digest = alter_digest(attestation.summary.digest);
                 adversary.replace_message(attestation)
+            }
+            Message::Handoff(ref original)
+                if let handoff::Message::Key { batch, ref key } = **original =>
+            {
+                adversary.replace_message(handoff::Message::Key { batch, key: alter_key(key) })
             }
             Message::Transfer(ref original) if let Some(forged) = forge_fragment(original) => {
                 adversary.replace_message(forged)

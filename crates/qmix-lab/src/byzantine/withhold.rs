@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use qmix_protocol::transfer::{self, ObjectId};
 use qmix_protocol::window::RETRY_INTERVAL;
-use qmix_protocol::{Message, Peer, Time, entry};
+use qmix_protocol::{Message, Peer, Time, entry, handoff};
 
 use super::adversary::{Adversary, Attack};
 
@@ -56,6 +56,11 @@ impl Attack for Withhold {
                 _ => adversary.drop_message(),
             },
             Message::Transfer(transfer::Message::Shard { .. } | transfer::Message::Done { .. }) => {
+                adversary.drop_message()
+            }
+            Message::Handoff(ref original)
+                if matches!(**original, handoff::Message::Key { .. }) =>
+            {
                 adversary.drop_message()
             }
             _ => Some(message),

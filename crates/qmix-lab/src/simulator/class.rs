@@ -23,6 +23,7 @@ pub enum Class {
     TransferData,
     BatchSignature,
     BatchCertificate,
+    HandoffKey,
     AcceptanceSignature,
     AcceptanceCertificate,
     Checkpoint,
@@ -44,6 +45,7 @@ impl Class {
             Message::Handoff(message) => match **message {
                 handoff::Message::BatchSignature { .. } => Self::BatchSignature,
                 handoff::Message::BatchCertificate { .. } => Self::BatchCertificate,
+                handoff::Message::Key { .. } => Self::HandoffKey,
                 handoff::Message::AcceptanceSignature { .. } => Self::AcceptanceSignature,
                 handoff::Message::AcceptanceCertificate(_)
                 | handoff::Message::ReturnedAcceptance(_) => Self::AcceptanceCertificate,

@@ -82,6 +82,10 @@ pub(super) fn build_batches(spec: &NetworkSpec, run: &Run) -> Result<Vec<Batch>>
         if delivered.is_empty() {
             continue;
         }
+        let layer_count = run.open_disks.layout.layer_count();
+        for step in (layer_count..keys.len()).step_by(layer_count) {
+            ensure!(steps.contains_key(&step), "the handoff after {step} layers does not decrypt");
+        }
         let mut sources: Vec<(usize, &SentTip)> =
             delivered.iter().map(|(_, id, _)| sent_tips[id]).enumerate().collect();
         // The order of delivery must not show through ties.
@@ -93,7 +97,7 @@ pub(super) fn build_batches(spec: &NetworkSpec, run: &Run) -> Result<Vec<Batch>>
             delivered.iter().enumerate().map(|(index, &(key, _, length))| (key, (index, length)));
         let peeled = peel_steps(&steps, &keys, run.ranges);
         batches.push(Batch {
-            slices: find_slices(&sliced_steps, &peeled, run.open_disks.layout.layer_count()),
+            slices: find_slices(&sliced_steps, &peeled, layer_count),
             peeled,
             steps: steps.iter().map(|(&step, packets)| (step, start_tracks(packets))).collect(),
             tips: tips.collect(),

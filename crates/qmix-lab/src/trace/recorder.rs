@@ -10,11 +10,12 @@ use std::time::SystemTime;
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qmix::devnet::process::ChildArguments;
+use qmix_crypto::HandoffKey;
 use qmix_protocol::api::MemberStatus;
 use qmix_protocol::context::{MemberConfig, encode};
 use qmix_protocol::driver::StateMachine;
 use qmix_protocol::transfer::{self, ObjectId, Part};
-use qmix_protocol::{Action, Input, Message, Peer, Time};
+use qmix_protocol::{Action, BatchNumber, Input, Message, Peer, Time, handoff};
 use qmix_relay::Environment;
 
 use super::link_keys::record_link_keys;
@@ -36,6 +37,8 @@ pub(super) enum Record {
     Transfer { message: transfer::Message, time: u64 },
     /// The member received this encoded message about keys.
     KeyMessage(Vec<u8>),
+    /// The member sent the next group this key.
+    HandoffKey { batch: BatchNumber, key: HandoffKey },
 }
 
 /// The index of [`Record::KeyMessage`].
@@ -136,8 +139,16 @@ impl StateMachine for RecordingMember {
     fn poll_actions(&mut self, now: Time) -> (Vec<Action>, Time) {
         let (actions, deadline) = self.member.poll_actions(now);
         for action in &actions {
-            if let Action::Send { message: Message::Transfer(message), .. } = action {
-                self.write_transfer(message);
+            match action {
+                Action::Send { message: Message::Transfer(message), .. } => {
+                    self.write_transfer(message);
+                }
+                Action::Send { message: Message::Handoff(message), .. }
+                    if let handoff::Message::Key { batch, ref key } = **message =>
+                {
+                    self.write_record(&Record::HandoffKey { batch, key: key.clone() });
+                }
+                _ => {}
             }
         }
         (actions, deadline)

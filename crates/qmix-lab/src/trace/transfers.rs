@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use bytes::Bytes;
 use qmix::devnet::NetworkSpec;
-use qmix_crypto::BUCKET_ENTRY_BYTES;
 use qmix_crypto::packet::MIXED_PACKET_BYTES;
+use qmix_crypto::{BUCKET_ENTRY_BYTES, HandoffKey};
 use qmix_protocol::MemberIndex;
 use qmix_protocol::transfer::{ErasureCode, Header, Message, ObjectId, Part, decode_chunk};
 use rayon::prelude::*;
@@ -26,17 +26,32 @@ struct Transfer {
     header: Option<(ErasureCode, Header)>,
     /// By the chunk's index: the time of its first shard, and its shards.
     chunks: BTreeMap<u32, (u64, Vec<(MemberIndex, Bytes)>)>,
+    /// A handoff is encrypted. This is its key, once a member has sent it.
+    handoff_key: Option<HandoffKey>,
 }
 
 impl Transfer {
-    /// Returns `None` unless the object crossed the links in full.
-    fn decode_packets(&self, packet_length: usize) -> Option<Vec<ObservedPacket>> {
-        let mut packets = Vec::new();
+    /// Returns `None` unless the object crossed the links in full, and a handoff's key did too.
+    fn decode_packets(
+        &self,
+        packet_length: usize,
+        is_handoff: bool,
+    ) -> Option<Vec<ObservedPacket>> {
+        let (mut chunks, mut times, mut packets) = (Vec::new(), Vec::new(), Vec::new());
         let (code, header) = self.header.as_ref()?;
         for (index, &summary) in (0..).zip(header.0.iter()) {
             let (time, shards) = self.chunks.get(&index)?;
-            let bytes = decode_chunk(*code, summary, shards)?.0.bytes().clone();
-            packets.extend(bytes.chunks(packet_length).map(|item| (bytes.slice_ref(item), *time)));
+            chunks.push(decode_chunk(*code, summary, shards)?.0);
+            times.push(*time);
+        }
+        if is_handoff {
+            chunks = self.handoff_key.as_ref()?.decrypt_chunks(&chunks)?;
+            // The first chunk of a ciphertext holds no packets.
+            times.remove(0);
+        }
+        for (chunk, time) in chunks.iter().zip(times) {
+            let bytes = chunk.bytes();
+            packets.extend(bytes.chunks(packet_length).map(|item| (bytes.slice_ref(item), time)));
         }
         Some(packets)
     }
@@ -49,12 +64,15 @@ pub(super) fn read_transfers(spec: &NetworkSpec, run: &Run) -> Result<impl Itera
     let mut batches = BTreeMap::<_, BTreeMap<usize, Vec<Transfer>>>::new();
     for peer in spec.list_relays().into_iter().map(get_peer) {
         for record in run.recording.read_records(peer)? {
-            let Record::Transfer { message, time } = record else { continue };
-            let (Message::Header { object: ObjectId::Batch(batch, part), .. }
-            | Message::Shard { object: ObjectId::Batch(batch, part), .. }) = message
-            else {
-                continue;
+            let object = match record {
+                Record::Transfer {
+                    message: Message::Header { object, .. } | Message::Shard { object, .. },
+                    ..
+                } => object,
+                Record::HandoffKey { batch, .. } => ObjectId::Batch(batch, Part::Handoff),
+                _ => continue,
             };
+            let ObjectId::Batch(batch, part) = object else { continue };
             let (step, slice) = match part {
                 Part::Step { step, slice } => (usize::from(step), usize::from(slice)),
                 _ => (layer_count, 0),
@@ -62,20 +80,27 @@ pub(super) fn read_transfers(spec: &NetworkSpec, run: &Run) -> Result<impl Itera
             let step = peer.group.index() * layer_count + step;
             let slices = batches.entry(batch).or_default().entry(step).or_default();
             slices.resize_with(slices.len().max(slice + 1), Transfer::default);
-            if let Message::Header { object, header } = message {
-                slices[slice].header = Some((ErasureCode::for_object(layout, object), header));
-            } else if let Message::Shard { index, bytes, .. } = message {
-                let (first_time, shards) =
-                    slices[slice].chunks.entry(index).or_insert((time, vec![]));
-                *first_time = time.min(*first_time);
-                shards.push((peer.member, bytes));
+            let transfer = &mut slices[slice];
+            match record {
+                Record::Transfer { message: Message::Header { header, .. }, .. } => {
+                    transfer.header = Some((ErasureCode::for_object(layout, object), header));
+                }
+                Record::Transfer { message: Message::Shard { index, bytes, .. }, time } => {
+                    let (first_time, shards) =
+                        transfer.chunks.entry(index).or_insert((time, vec![]));
+                    *first_time = time.min(*first_time);
+                    shards.push((peer.member, bytes));
+                }
+                Record::HandoffKey { key, .. } => transfer.handoff_key = Some(key),
+                _ => {}
             }
         }
     }
     let decode_step = move |(step, slices): (usize, Vec<Transfer>)| {
         let is_exit_output = step == usize::from(spec.group_count) * layer_count;
         let packet_length = if is_exit_output { BUCKET_ENTRY_BYTES } else { MIXED_PACKET_BYTES };
-        let slices = slices.iter().map(|slice| slice.decode_packets(packet_length));
+        let is_handoff = step.is_multiple_of(layer_count) && !is_exit_output;
+        let slices = slices.iter().map(|slice| slice.decode_packets(packet_length, is_handoff));
         Some((step, slices.collect::<Option<_>>()?))
     };
     Ok(batches

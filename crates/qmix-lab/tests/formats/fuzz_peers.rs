@@ -32,7 +32,7 @@ fn build_certified_key(relay: RelayId) -> CertifiedKey {
 async fn send_bytes(relay: &RelayDescriptor, key: CertifiedKey, bytes: &[u8]) -> bool {
     let mut config = build_client_config(relay.identity.signing_key);
     config.client_auth_cert_resolver = Arc::new(SingleCertAndKey::from(key));
-    config.alpn_protocols = vec![b"qmix-peer/7".into()];
+    config.alpn_protocols = vec![b"qmix-peer/8".into()];
     let config = ClientConfig::new(Arc::new(QuicClientConfig::try_from(config).unwrap()));
     let endpoint = Endpoint::client(([127, 0, 0, 1], 0).into()).unwrap();
     let mut is_accepted = false;

@@ -38,6 +38,12 @@ async fn tips_in_flight_in_every_group_are_delivered_after_an_upgrade_from_0_3()
     verify_upgrade(include_bytes!("in-flight-v3.tar.zst"), 2).await;
 }
 
+/// Groups of seven whose handoffs were not encrypted.
+#[tokio::test(flavor = "multi_thread")]
+async fn tips_in_flight_in_every_group_are_delivered_after_an_upgrade_from_0_4() {
+    verify_upgrade(include_bytes!("in-flight-v4.tar.zst"), 2).await;
+}
+
 /// Sends the health request of a source that builds packet format 1.
 async fn verify_upgrade_message(gateway: &RelayDescriptor) {
     let mut connection = Connection::open(gateway, None).await.unwrap();

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use qmix_crypto::packet::MIXED_PACKET_BYTES;
-use qmix_crypto::{BlsSignature, Digest};
+use qmix_crypto::{BlsSignature, Digest, HandoffKey};
 
+use super::decryption::Decryption;
 use super::{Message, Record, RecordKey};
 use crate::blob::{Blob, BlobId};
 use crate::certificate::{
@@ -15,6 +16,7 @@ use crate::committee::{CertificateCollector, Verified};
 use crate::context::Context;
 use crate::driver::{Action, DiskState, RecordError, Table};
 use crate::ids::{BatchNumber, MemberIndex, Peer};
+use crate::job::DecryptedInput;
 use crate::transfer::{Missing, ObjectId, Part};
 use crate::window::is_in_window;
 
@@ -28,6 +30,7 @@ struct Incoming {
     offer: Option<AcceptanceStatement>,
     /// The size of the batch according to the upstream certificate, or 0.
     packet_count: u32,
+    decryption: Decryption,
     data: Option<(Digest, Blob)>,
     pending_store_count: usize,
     own_signature: Option<Message>,
@@ -150,6 +153,43 @@ impl Acceptor {
         true
     }
 
+    /// Returns `None` unless `batch` is in the window and the member lacks its input.
+    fn get_decryption(&mut self, batch: BatchNumber) -> Option<&mut Decryption> {
+        let incoming = self.get_incoming(batch)?;
+        incoming.get_data().is_none().then_some(&mut incoming.decryption)
+    }
+
+    /// Takes an encrypted output that f+1 holders of the upstream group's last layer attest.
+    pub fn handle_ciphertext(&mut self, batch: BatchNumber, ciphertext: Blob) {
+        if let Some(decryption) = self.get_decryption(batch) {
+            decryption.ciphertext = Some(ciphertext);
+        }
+    }
+
+    /// Takes an unverified key from the upstream member `from`.
+    pub fn handle_key(
+        &mut self,
+        context: &Context,
+        from: MemberIndex,
+        batch: BatchNumber,
+        key: HandoffKey,
+    ) {
+        if context.upstream().is_some_and(|group| group.get_last_holders().contains(from))
+            && let Some(decryption) = self.get_decryption(batch)
+        {
+            decryption.keys.insert(from, key);
+        }
+    }
+
+    pub fn handle_decrypted(&mut self, context: &mut Context, output: DecryptedInput) {
+        if let Some(decryption) = self.get_decryption(output.batch) {
+            decryption.is_running = false;
+        }
+        if let Some(input) = output.input {
+            self.handle_input(context, output.batch, input);
+        }
+    }
+
     /// Stores the upstream output of `batch` if a certificate names it.
     pub fn handle_input(&mut self, context: &mut Context, batch: BatchNumber, blob: Blob) {
         let digest = blob.compute_digest();
@@ -161,7 +201,7 @@ impl Acceptor {
             context.actions.push(Action::StoreBlob { id, blob: blob.clone() });
             context.finish_stage(batch, "download");
             incoming.pending_store_count += 1;
-            incoming.data = Some((digest, blob));
+            (incoming.data, incoming.decryption) = (Some((digest, blob)), Decryption::default());
         }
     }
 
@@ -269,8 +309,11 @@ impl Acceptor {
                 && incoming.get_expected().is_some()
                 && incoming.get_data().is_none()
             {
-                let byte_count = incoming.packet_count as usize * MIXED_PACKET_BYTES;
-                missing.push(Missing::pushed(ObjectId::Batch(batch, Part::Handoff), byte_count));
+                if incoming.decryption.needs_ciphertext() {
+                    let byte_count = incoming.packet_count as usize * MIXED_PACKET_BYTES;
+                    missing
+                        .push(Missing::pushed(ObjectId::Batch(batch, Part::Handoff), byte_count));
+                }
                 // The upstream group retires an accepted batch, and may never send the rest of it.
                 if incoming.certificate.is_some() {
                     missing.push(Missing::certified(ObjectId::Batch(batch, Part::Input)));
@@ -281,6 +324,12 @@ impl Acceptor {
 
     /// `open_batch` is the first batch that this group has not decided.
     pub fn poll(&mut self, context: &mut Context, open_batch: BatchNumber) {
+        for (&batch, incoming) in &mut self.batches {
+            // Without a certificate, the member could not check the plaintext.
+            if incoming.get_expected().is_some() {
+                incoming.decryption.poll(context, batch);
+            }
+        }
         let first_batch = self.first_signing_batch.max(self.retired_batch.next());
         for batch in first_batch.0..=open_batch.0 + ACCEPTANCE_WINDOW {
             self.sign_batch(context, BatchNumber(batch));

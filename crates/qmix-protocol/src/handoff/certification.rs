@@ -79,11 +79,6 @@ impl Certifier {
         self.certificates.get(&batch)
     }
 
-    /// Iterates over the certified statements of the batches that are not retired.
-    pub fn iter_open_statements(&self) -> impl Iterator<Item = &BatchStatement> {
-        self.certificates.range(self.retired_batch().next()..).map(|(_, item)| &item.statement)
-    }
-
     pub fn find_first_uncertified_batch(&self) -> BatchNumber {
         let mut batch = self.retired_batch().next();
         while self.certificates.contains_key(&batch) {

@@ -4,6 +4,7 @@ mod acceptance;
 mod catch_up;
 mod certification;
 mod checkpoint;
+mod decryption;
 
 use std::collections::BTreeMap;
 

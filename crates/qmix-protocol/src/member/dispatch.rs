@@ -7,7 +7,7 @@ use super::running::{RunningMember, build_entry_view};
 use crate::blob::BlobId;
 use crate::context::Context;
 use crate::driver::{Action, Input, JobOutput};
-use crate::ids::Peer;
+use crate::ids::{BatchNumber, Peer};
 use crate::message::Message;
 use crate::report::Report;
 use crate::window::RETRY_INTERVAL;
@@ -40,7 +40,10 @@ impl RunningMember {
     pub fn poll_retry(&mut self, context: &mut Context) {
         if context.is_due(self.next_retry) {
             self.next_retry = context.now + RETRY_INTERVAL;
-            context.list_linked_peers().into_iter().for_each(|peer| self.resend(context, peer));
+            for peer in context.list_linked_peers() {
+                self.resend(context, peer);
+                self.mixer.resend_handoff_keys(context, peer, self.certifier.retired_batch());
+            }
         }
     }
 
@@ -75,6 +78,9 @@ impl RunningMember {
                     self.handle_object(context, object, blob);
                 }
             }
+            (Input::JobFinished(JobOutput::Handoff(output)), _) => {
+                self.acceptor.handle_decrypted(context, output)
+            }
             (Input::JobFinished(JobOutput::Entry(output)), Some(entry)) => {
                 if let entry::JobOutput::Inclusion { unreadable_epoch: Some(epoch), .. } = output {
                     self.mixer.history.hashes.set_readable(epoch, false);
@@ -102,6 +108,8 @@ impl RunningMember {
         self.transfers.handle_connected(context, peer);
         self.certifier.return_acceptance(context, peer);
         self.resend(context, peer);
+        // A member that was away may still download the outputs of retired batches.
+        self.mixer.resend_handoff_keys(context, peer, BatchNumber::CEREMONY);
     }
 
     fn handle_message(&mut self, context: &mut Context, from: Peer, message: Message) {
@@ -158,6 +166,9 @@ impl RunningMember {
         match (from.group.cmp(&context.own_group()), message) {
             (Less, BatchCertificate(certificate)) => {
                 return self.acceptor.handle_offer(context, from, certificate);
+            }
+            (Less, Key { batch, key }) => {
+                self.acceptor.handle_key(context, from.member, batch, key)
             }
             (Greater, AcceptanceCertificate(certificate)) => {
                 return self.certifier.handle_acceptance(context, certificate);

@@ -54,7 +54,8 @@ impl RunningMember {
         let digest = blob.compute_digest();
         match part {
             Part::Step { step, slice } => self.mixer.handle_step(batch, step, slice, &blob),
-            Part::Input | Part::Handoff => self.acceptor.handle_input(context, batch, blob),
+            Part::Handoff => self.acceptor.handle_ciphertext(batch, blob),
+            Part::Input => self.acceptor.handle_input(context, batch, blob),
             Part::Hashes if statement.is_some_and(|item| item.hashes_digest == digest) => {
                 self.mixer.history.insert_list(context, batch, blob);
             }
@@ -66,13 +67,6 @@ impl RunningMember {
     }
 
     pub fn poll_transfers(&mut self, context: &mut Context) {
-        // No packet leaves the group before its batch is certified.
-        for statement in self.certifier.iter_open_statements() {
-            if let Some(fragment) = self.mixer.take_handoff_fragment(context, statement) {
-                let object = ObjectId::Batch(statement.position.number, Part::Handoff);
-                self.transfers.push_fragment(context, object, fragment);
-            }
-        }
         // The hashes of the retired batches that this member did not filter itself.
         let (history, retired_batch) = (&self.mixer.history, self.certifier.retired_batch());
         let is_certified = |batch: &BatchNumber| self.certifier.get_certificate(*batch).is_some();

@@ -264,6 +264,7 @@ impl RunningMember {
         self.collect_inputs(context);
         self.mixer.poll(context, &self.keys);
         self.certifier.poll(context, &self.mixer);
+        self.mixer.release_handoff_keys(context, |batch| self.certifier.get_certificate(batch));
         self.poll_transfers(context);
         if let Some(checkpoint) = self.certifier.find_next_checkpoint(context) {
             self.advance_checkpoint(context, checkpoint);

@@ -1,7 +1,7 @@
 //! Messages that certify, hand off and retire batches.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qmix_crypto::BlsSignature;
+use qmix_crypto::{BlsSignature, HandoffKey};
 
 use crate::certificate::{
     AcceptanceCertificate, AcceptanceStatement, BatchCertificate, BatchStatement,
@@ -29,6 +29,12 @@ pub enum Message {
     CertificateRequest(Vec<BatchNumber>),
     CheckpointRequest,
     Checkpoint(Box<Checkpoint>),
+    /// Decrypts the output of `batch`. A holder of the last layer sends it to the next group once it
+    /// has the batch certificate.
+    Key {
+        batch: BatchNumber,
+        key: HandoffKey,
+    },
 }
 
 /// Proves that the group needs the packets of no batch up to this one.

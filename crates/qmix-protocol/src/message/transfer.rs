@@ -38,7 +38,7 @@ pub enum Part {
     Step { step: u8, slice: u8 },
     /// The exit group's output, within that group.
     Output,
-    /// The certified output of the sender's group, for the next group.
+    /// The encrypted output of the sender's group, for the next group.
     Handoff,
 }
 

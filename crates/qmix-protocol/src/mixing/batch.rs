@@ -8,13 +8,15 @@ use qmix_crypto::packet::MIXED_PACKET_BYTES;
 
 use super::input::prepare_input;
 use super::layers::{LayerMode, compute_run, merge_slices};
+use super::output::encode_output;
 use super::{History, JobOutput};
 use crate::certificate::BatchPosition;
 use crate::context::Context;
 use crate::driver::{Job, Work};
 use crate::ids::BatchNumber;
+use crate::keys::Keys;
 use crate::packet_format::PacketFormat;
-use crate::transfer::{ErasureCode, Fragment, Missing, ObjectId, Part};
+use crate::transfer::{Missing, ObjectId, Part};
 
 /// The step and the slice at which a run of consecutive layers starts.
 type RunStart = (u8, u8);
@@ -130,19 +132,25 @@ impl Batch {
         });
     }
 
-    pub fn start_merge(&mut self, context: &mut Context, batch: BatchNumber, format: PacketFormat) {
-        let is_complete = self.slice_outputs.len() == self.slice_byte_counts.len();
-        if !is_complete || !std::mem::take(&mut self.has_unmerged_output) {
+    pub fn start_merge(&mut self, context: &mut Context, keys: &Keys, format: PacketFormat) {
+        if !self.has_unmerged_output || self.slice_outputs.len() != self.slice_byte_counts.len() {
             return;
         }
+        let Some(BatchPosition { number: batch, epoch, .. }) = self.position else { return };
+        let secrets = keys.get_layer_secrets(epoch);
+        let Some(last_secret) = secrets.and_then(|secrets| secrets.last()?.clone()) else { return };
+        self.has_unmerged_output = false;
+        let handoff_secret = context.downstream().map(|_| last_secret);
         let outputs: Vec<_> = self.slice_outputs.values().cloned().collect();
         let (layout, own_index) = (context.committee().layout, context.own_index());
         let mode = LayerMode::new(&context.config, format);
-        let work = Work { byte_count: 2 * count_bytes(&outputs), ..Work::default() };
+        let pass_count = 2 + usize::from(handoff_secret.is_some());
+        let work = Work { byte_count: pass_count * count_bytes(&outputs), ..Work::default() };
         context.run_job(batch.0, work, move |_| {
             let (output, packet_count) = merge_slices(layout, mode, &outputs);
-            let fragment = Fragment::encode(&output, ErasureCode::new(layout), own_index);
-            JobOutput::Merged { batch, output, packet_count, fragment }.into()
+            let output =
+                encode_output(layout, own_index, batch, handoff_secret, output, packet_count);
+            JobOutput::Merged { batch, output }.into()
         });
     }
 }

@@ -23,12 +23,12 @@ pub use crate::job::{MixingOutput as JobOutput, RunResult};
 pub use crate::message::attestation::{Attestation, OutputSummary};
 
 use crate::blob::{Blob, BlobId};
-use crate::certificate::{BatchPosition, BatchStatement};
+use crate::certificate::BatchPosition;
 use crate::context::Context;
 use crate::driver::{Action, DiskState};
 use crate::ids::{BatchNumber, MemberIndex};
 use crate::keys::Keys;
-use crate::transfer::{Fragment, Missing, ObjectId, Part, Transfers};
+use crate::transfer::{Missing, ObjectId, Part, Transfers};
 use crate::window::{is_in_window, is_output_retained};
 use batch::Batch;
 use output::Output;
@@ -136,8 +136,10 @@ impl Mixer {
                     batch.handle_slice_output(slice, output);
                 }
             }
-            JobOutput::Merged { batch, output, packet_count, fragment } => {
-                self.handle_merged(context, transfers, batch, output, packet_count, fragment);
+            JobOutput::Merged { batch, output: merged } => {
+                if let Some(output) = self.outputs.get_mut(&batch) {
+                    output.handle_merged(context, transfers, batch, merged);
+                }
             }
             JobOutput::Indexed { batch, digest, bucket_root } => {
                 if let Some(output) = self.outputs.get_mut(&batch) {
@@ -148,27 +150,6 @@ impl Mixer {
                 let id = BlobId::EpochHashes { epoch };
                 context.actions.push(Action::StoreBlob { id, blob: hashes });
             }
-        }
-    }
-
-    fn handle_merged(
-        &mut self,
-        context: &mut Context,
-        transfers: &mut Transfers,
-        batch: BatchNumber,
-        blob: Blob,
-        packet_count: u32,
-        fragment: Fragment,
-    ) {
-        let Some(output) = self.outputs.get_mut(&batch) else { return };
-        let summary = OutputSummary { digest: blob.compute_digest(), packet_count };
-        context.broadcast(Attestation { batch, summary });
-        output.handle_attestation(context, context.own_index(), Attestation { batch, summary });
-        if context.downstream().is_some() {
-            output.handoff_fragment = Some(fragment);
-        } else {
-            transfers.push_fragment(context, ObjectId::Batch(batch, Part::Output), fragment);
-            output.store_blob(context, batch, blob);
         }
     }
 
@@ -189,17 +170,6 @@ impl Mixer {
         if let Some(batch) = self.batches.get_mut(&batch) {
             batch.forget_step(step, slice);
         }
-    }
-
-    /// Returns, once, this member's fragment of the output that the certified `statement` names.
-    pub fn take_handoff_fragment(
-        &mut self,
-        context: &Context,
-        statement: &BatchStatement,
-    ) -> Option<Fragment> {
-        let output = self.outputs.get_mut(&statement.position.number)?;
-        let own_digest = output.get_attestation(context.own_index())?.digest;
-        output.handoff_fragment.take_if(|_| own_digest == statement.output_digest)
     }
 
     /// Returns the trusted output of `batch`, at the exit.
@@ -252,7 +222,7 @@ impl Mixer {
             {
                 batch.start_runs(context, number, format, &secrets);
             }
-            batch.start_merge(context, number, format);
+            batch.start_merge(context, keys, format);
         }
     }
 }

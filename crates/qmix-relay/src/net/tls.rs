@@ -19,7 +19,7 @@ use rustls::{
 use zeroize::Zeroizing;
 
 /// The ALPN name of the protocol between relays, with its version.
-pub const PEER_PROTOCOL: &[u8] = b"qmix-peer/7";
+pub const PEER_PROTOCOL: &[u8] = b"qmix-peer/8";
 
 /// A certificate for the relay's Ed25519 identity key.
 #[derive(Clone)]

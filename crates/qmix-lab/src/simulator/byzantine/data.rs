@@ -5,11 +5,11 @@ use qmix_protocol::committee::{Certificate, MultiSignature, Statement};
 use qmix_protocol::driver::StateMachine;
 use qmix_protocol::repair::{CopyId, CopyResponse};
 use qmix_protocol::transfer::{self, Header, ObjectId, Part};
-use qmix_protocol::{Action, MemberSet, Peer, Time, entry, handoff};
+use qmix_protocol::{Action, Input, MemberSet, Peer, Time, entry, handoff};
 use rand::Rng;
 
 use super::{Behavior, ByzantineMember};
-use crate::byzantine::forgery::{alter_digest, fork_block};
+use crate::byzantine::forgery::{alter_digest, alter_key, find_withheld_key, fork_block};
 use crate::simulator::plan::{draw_duration, draw_item};
 
 /// Colluding members derive the same wrong digest.
@@ -75,7 +75,29 @@ impl ByzantineMember {
         }
     }
 
+    /// Sends the next group a handoff's key, or a wrong one, ahead of the certificate and the ciphertext.
+    pub(super) fn send_early_key(&mut self, input: &Input) {
+        let Some((batch, key)) = find_withheld_key(input) else { return };
+        let key = if self.has_behavior(Behavior::TamperWithData) {
+            alter_key(key)
+        } else if self.has_behavior(Behavior::ForgeCertificates) {
+            key.clone()
+        } else {
+            return;
+        };
+        let group = self.config.signer.committee.group.next();
+        for member in self.config.committees[group.index()].members().iter() {
+            let message = handoff::Message::Key { batch, key: key.clone() }.into();
+            self.extra_actions.push(Action::Send { to: Peer { group, member }, message });
+        }
+    }
+
     pub(super) fn rewrite_handoff(&mut self, message: &mut handoff::Message) {
+        if let handoff::Message::Key { key, .. } = message
+            && self.has_behavior(Behavior::TamperWithData)
+        {
+            *key = alter_key(key);
+        }
         if !self.has_behavior(Behavior::ForgeCertificates) {
             return;
         }

@@ -38,13 +38,14 @@ pub enum Behavior {
     VoteForEverything,
     /// Leaves lanes out of its report, and proposes values that leave them out.
     Censor,
-    /// Sends forged headers, wrong shards and false epoch archives.
+    /// Sends forged headers, wrong shards, wrong handoff keys and false epoch archives.
     TamperWithData,
     /// Requests and attests objects regardless of who may receive and send them.
     ProbeTransfers,
     /// Attests wrong digests.
     AttestFalsely,
-    /// Signs wrong batch statements, and sends certificates without a quorum.
+    /// Signs wrong batch statements, and sends certificates without a quorum, and handoff keys without a
+    /// certificate.
     ForgeCertificates,
     /// Sends false heartbeats, freeze announcements, recovery replies and inclusion answers.
     MisreportState,
@@ -220,6 +221,7 @@ impl ByzantineMember {
 
 impl StateMachine for ByzantineMember {
     fn handle_input(&mut self, now: Time, mut input: Input) {
+        self.send_early_key(&input);
         match input {
             Input::Message { from, message: Message::Agreement(ref message) } => {
                 self.observe_agreement_message(from.member, message);

@@ -34,6 +34,7 @@ pub enum Slot {
     /// The digest of the packets after the last layer.
     Output(BatchNumber),
     BatchStatement(BatchNumber),
+    HandoffKey(BatchNumber),
     Acceptance(BatchNumber),
 }
 
@@ -75,7 +76,7 @@ impl Checker {
         match message {
             Message::Agreement(message) => self.check_agreement_message(node, message)?,
             Message::Entry(message) => self.check_entry_message(node, to.member, message)?,
-            Message::Handoff(message) => self.check_handoff_message(node, message)?,
+            Message::Handoff(message) => self.check_handoff_message(node, to, message)?,
             Message::Transfer(message) => self.check_transfer_message(node, to, message)?,
             Message::Attestation(attestation) => {
                 self.fill_group_slot(
@@ -193,7 +194,12 @@ impl Checker {
         Ok(())
     }
 
-    fn check_handoff_message(&mut self, node: &Node, message: &handoff::Message) -> Result<()> {
+    fn check_handoff_message(
+        &mut self,
+        node: &Node,
+        to: Peer,
+        message: &handoff::Message,
+    ) -> Result<()> {
         let disk = &node.disk;
         match message {
             handoff::Message::BatchSignature { statement, .. } => {
@@ -215,6 +221,12 @@ impl Checker {
                     statement,
                 )?;
             }
+            handoff::Message::Key { batch, key } => {
+                let is_certified = self.certified_outputs.contains_key(&(node.peer.group, *batch));
+                ensure!(is_certified, "the key of batch {batch} leaves without a certificate");
+                ensure!(to.group == node.peer.group.next(), "a key is not for the next group");
+                self.fill_group_slot(node, Slot::HandoffKey(*batch), key)?;
+            }
             handoff::Message::AcceptanceSignature { statement, .. } => {
                 let batch = statement.position.number;
                 self.fill_group_slot(node, Slot::Acceptance(batch), statement)?;
@@ -227,6 +239,7 @@ impl Checker {
                 let is_stored =
                     has_digest(disk.blobs.get(&BlobId::Input { batch }), statement.digest);
                 ensure!(is_stored, "batch {batch} is accepted before it is on disk");
+                self.ciphertexts.check_plaintext(batch, &disk.blobs[&BlobId::Input { batch }])?;
             }
             _ => {}
         }

@@ -1,6 +1,7 @@
 //! Checks every action of the honest members, and what reaches the mailbox.
 
 mod delivery;
+mod handoffs;
 mod messages;
 mod rollback;
 mod transfers;
@@ -25,6 +26,7 @@ use super::node::Node;
 use super::plan::Plan;
 use super::world::format_peer;
 pub use delivery::Deliveries;
+use handoffs::Ciphertexts;
 use messages::Slot;
 pub use rollback::Rollbacks;
 use transfers::SentFragments;
@@ -45,6 +47,7 @@ pub struct Checker {
     group_slots: BTreeMap<(GroupIndex, Slot), Digest>,
     /// What the honest members of each group have sent of each object.
     fragments: BTreeMap<(GroupIndex, ObjectId), SentFragments>,
+    ciphertexts: Ciphertexts,
     decision_views: BTreeMap<(GroupIndex, BatchNumber), u64>,
     certified_outputs: BTreeMap<(GroupIndex, BatchNumber), Digest>,
     decided_heights: BTreeMap<(Epoch, MemberIndex), u64>,
@@ -74,6 +77,7 @@ impl Checker {
             view_messages: ViewMessages::default(),
             group_slots: BTreeMap::new(),
             fragments: BTreeMap::new(),
+            ciphertexts: Ciphertexts::default(),
             decision_views: BTreeMap::new(),
             certified_outputs: BTreeMap::new(),
             decided_heights: BTreeMap::new(),

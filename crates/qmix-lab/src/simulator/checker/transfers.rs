@@ -55,9 +55,7 @@ impl Checker {
     }
 
     fn check_route(&self, from: Peer, to: Peer, object: ObjectId) -> Result<()> {
-        if let ObjectId::Batch(batch, Part::Handoff) = object {
-            let is_certified = self.certified_outputs.contains_key(&(from.group, batch));
-            ensure!(is_certified, "it leaves the group without a certificate");
+        if let ObjectId::Batch(_, Part::Handoff) = object {
             ensure!(to.group == from.group.next(), "the receiver is not in the next group");
             return Ok(());
         }
@@ -77,7 +75,10 @@ impl Checker {
         self.fill_group_slot(node, Slot::Header(object), header)?;
         let create_fragments = || SentFragments { header: header.clone(), shards: BTreeMap::new() };
         self.fragments.entry((node.peer.group, object)).or_insert_with(create_fragments);
-        if let ObjectId::Batch(batch, Part::Output | Part::Handoff) = object {
+        if let ObjectId::Batch(batch, Part::Handoff) = object {
+            self.ciphertexts.observe_header(node.peer.group, batch, header)?;
+        }
+        if let ObjectId::Batch(batch, Part::Output) = object {
             let manifest = Manifest(header.0.iter().map(|chunk| chunk.digest).collect());
             self.fill_group_slot(node, Slot::Output(batch), &manifest.compute_digest())?;
         }
@@ -111,6 +112,9 @@ impl Checker {
                     let (chunk, _) = decoded.with_context(|| {
                         format!("the shards of chunk {index} do not match the header")
                     })?;
+                    if let ObjectId::Batch(_, Part::Handoff) = object {
+                        self.ciphertexts.observe_chunk(&chunk);
+                    }
                     let blob = Blob { chunks: vec![chunk] };
                     let fragments = committee
                         .members()
