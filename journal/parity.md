@@ -12,6 +12,9 @@ moved the slowest tip of a run without loss from 17.5 to 62 s, so compare only r
 
 ## Design
 
+[reordering.md](reordering.md) has later changes: every datagram is numbered, only the receiver measures loss, and repaired
+datagrams are no longer retransmitted.
+
 Reed-Solomon parity goes below QUIC, in `net/parity`. A block has at most 100 datagrams, because quinn drops one that is
 over 128 packet numbers late, and ends after 20 ms.
 

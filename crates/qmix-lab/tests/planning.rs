@@ -52,6 +52,8 @@ fn invalid_scenario_names_the_value() {
         (format!("{rate}traffic.mailbox = 3"), "unknown field `mailbox`"),
         (format!("{rate}network.mtu = 576"), "mtu 576"),
         (format!("{rate}network.loss_percent = 100"), "loss_percent 100"),
+        (format!("{rate}network.reorder_percent = 101"), "reorder_percent 101"),
+        (format!("{rate}network.reorder_percent = 5"), "reorder_delay_ms 0"),
         (format!("{rate}{}", format_link("3", "[0]", 200)), "group 3"),
         (format!("{rate}{}", format_link("'all'", "[7]", 200)), "member 7"),
         (format!("{rate}topology.group_size = 10"), "group_size 10"),

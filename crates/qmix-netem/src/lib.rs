@@ -1,8 +1,9 @@
-//! Delays, drops and limits the UDP datagrams of one relay, so that a development network on one
+//! Delays, reorders, drops and limits the UDP datagrams of one relay, so that a development network on one
 //! machine behaves like a wide-area network. The relay's congestion control sees the emulated path.
 
 mod loss;
 mod path;
+mod queue;
 mod socket;
 
 use std::collections::BTreeMap;
@@ -10,7 +11,10 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use quinn::AsyncUdpSocket;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
 use loss::RandomLoss;
@@ -24,7 +28,7 @@ const DEFAULT_QUEUE_MS: u32 = 500;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct LinkSettings {
-    /// Upper bound of a random addition to each delay.
+    /// Upper bound of a random addition to each delay. It reorders nothing.
     pub jitter_ms: u32,
     /// Cap on the relay's traffic with all other relays, in each direction.
     pub bandwidth_mbit: Option<NonZeroU32>,
@@ -36,6 +40,10 @@ pub struct LinkSettings {
     pub loss_percent: f64,
     /// The number of consecutive datagrams that are lost together. The default is 1.
     pub loss_burst_count: Option<NonZeroU32>,
+    /// The share of datagrams that are late, in each direction of each connection. Others overtake them.
+    pub reorder_percent: f64,
+    /// Upper bound of the random time by which each of those is late.
+    pub reorder_delay_ms: u32,
     /// The one-way delay to each relay, by its name in the directory. The default is 0.
     pub delay_ms: BTreeMap<String, u32>,
 }
@@ -54,6 +62,8 @@ pub struct Emulator {
     uplink: Arc<Bottleneck>,
     downlink: Arc<Bottleneck>,
     filter: Arc<Filter>,
+    /// Seeds each path.
+    rng: Mutex<SmallRng>,
 }
 
 impl Emulator {
@@ -61,7 +71,13 @@ impl Emulator {
         let max_delay = Duration::from_millis(settings.queue_ms.unwrap_or(DEFAULT_QUEUE_MS).into());
         let build_bottleneck = || Arc::new(Bottleneck::new(settings.bandwidth_mbit, max_delay));
         let (uplink, downlink) = (build_bottleneck(), build_bottleneck());
-        Self { settings, uplink, downlink, filter: Arc::new(|_| true) }
+        let rng = SmallRng::from_os_rng().into();
+        Self { settings, uplink, downlink, filter: Arc::new(|_| true), rng }
+    }
+
+    /// Makes the random choices repeatable.
+    pub fn with_seed(self, seed: u64) -> Self {
+        Self { rng: SmallRng::seed_from_u64(seed).into(), ..self }
     }
 
     pub fn get_downlink(&self) -> Arc<Bottleneck> {
@@ -74,7 +90,7 @@ impl Emulator {
     }
 
     /// Wraps the socket of the connection to `peer_name`, or else the listening socket. The former
-    /// applies the delay, loss and MTU of both directions, because only it knows the peer.
+    /// applies the delay, loss, order and MTU of both directions, because only it knows the peer.
     pub fn wrap_socket(
         &self,
         socket: Arc<dyn AsyncUdpSocket>,
@@ -82,7 +98,11 @@ impl Emulator {
     ) -> Arc<dyn AsyncUdpSocket> {
         let build_path = |bottleneck: Option<&Arc<Bottleneck>>, direction| {
             let filter = self.filter.clone();
-            Path::new(bottleneck.cloned(), Box::new(move || filter(direction)))
+            Path::new(
+                bottleneck.cloned(),
+                Box::new(move || filter(direction)),
+                self.rng.lock().random(),
+            )
         };
         let [send_path, receive_path] = match peer_name {
             None => [None, Some(&self.downlink)].map(|cap| build_path(cap, Direction::Inbound)),
@@ -101,6 +121,8 @@ impl Emulator {
             jitter: Duration::from_millis(jitter_ms.into()),
             mtu,
             loss: (loss_percent > 0.0).then(|| RandomLoss::new(loss_percent / 100.0, burst_count)),
+            reorder_fraction: self.settings.reorder_percent / 100.0,
+            reorder_delay: Duration::from_millis(self.settings.reorder_delay_ms.into()),
             ..path
         }
     }

@@ -3,6 +3,7 @@
 use std::num::NonZeroU32;
 
 use parking_lot::Mutex;
+use rand::Rng;
 
 pub struct RandomLoss {
     /// The probability that a burst starts, at a datagram outside of one.
@@ -20,9 +21,9 @@ impl RandomLoss {
     }
 
     /// Returns whether the next datagram is lost.
-    pub fn draw_loss(&self) -> bool {
+    pub fn draw_loss(&self, rng: &mut impl Rng) -> bool {
         let mut remaining_count = self.remaining_count.lock();
-        if *remaining_count == 0 && rand::random::<f64>() < self.start_probability {
+        if *remaining_count == 0 && rng.random::<f64>() < self.start_probability {
             *remaining_count = self.burst_count.get();
         }
         let is_lost = *remaining_count > 0;

@@ -8,6 +8,8 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use tokio::time::Instant;
 
 use crate::loss::RandomLoss;
@@ -64,18 +66,24 @@ pub struct Path {
     pub jitter: Duration,
     pub mtu: Option<u16>,
     pub loss: Option<RandomLoss>,
+    /// This fraction of the datagrams is late by a uniformly random part of `reorder_delay`.
+    pub reorder_fraction: f64,
+    pub reorder_delay: Duration,
+    pub rng: Mutex<SmallRng>,
     pub bottleneck: Option<Arc<Bottleneck>>,
     pub is_open: Box<dyn Fn() -> bool + Send + Sync>,
 }
 
 impl Path {
-    /// Returns a path without delay or random loss.
+    /// Returns a path without delay, random loss or reordering.
     pub fn new(
         bottleneck: Option<Arc<Bottleneck>>,
         is_open: Box<dyn Fn() -> bool + Send + Sync>,
+        seed: u64,
     ) -> Self {
-        let (delay, jitter) = Default::default();
-        Self { delay, jitter, mtu: None, loss: None, bottleneck, is_open }
+        let (delay, jitter, mtu, loss, reorder_fraction, reorder_delay) = Default::default();
+        let rng = SmallRng::seed_from_u64(seed).into();
+        Self { delay, jitter, mtu, loss, reorder_fraction, reorder_delay, rng, bottleneck, is_open }
     }
 
     /// Returns the datagrams of a batch that fit the MTU and are not lost. Each datagram but the last
@@ -90,7 +98,7 @@ impl Path {
         let header_bytes = if is_ipv4 { IPV4_HEADER_BYTES } else { IPV6_HEADER_BYTES };
         let is_delivered = |datagram: &&[u8]| {
             self.mtu.is_none_or(|mtu| header_bytes + datagram.len() <= mtu.into())
-                && !self.loss.as_ref().is_some_and(RandomLoss::draw_loss)
+                && !self.loss.as_ref().is_some_and(|loss| loss.draw_loss(&mut self.rng.lock()))
         };
         let datagrams = batch.chunks(segment_size.max(1));
         let delivered: Vec<_> = datagrams.clone().filter(is_delivered).collect();
@@ -104,12 +112,18 @@ impl Path {
             Some(bottleneck) => bottleneck.enqueue_bytes(now, byte_count)?,
             None => now,
         };
-        Some(departure_time + self.delay + self.jitter.mul_f64(rand::random()))
+        Some(departure_time + self.delay + self.jitter.mul_f64(self.rng.lock().random()))
+    }
+
+    /// Returns by how much the next datagram is late, if it is.
+    pub fn draw_reorder_delay(&self) -> Option<Duration> {
+        (self.reorder_fraction > 0.0 && self.rng.lock().random::<f64>() < self.reorder_fraction)
+            .then(|| self.reorder_delay.mul_f64(self.rng.lock().random()))
     }
 
     /// Returns whether a datagram can bypass the queue, which saves its copy.
     pub fn is_immediate(&self) -> bool {
-        (self.delay + self.jitter).is_zero()
+        (self.delay + self.jitter + self.reorder_delay).is_zero()
             && self.bottleneck.as_ref().is_none_or(|link| link.get_rate_mbit().is_none())
             && (self.is_open)()
     }
@@ -120,7 +134,7 @@ mod tests {
     use super::*;
 
     fn build_path(mtu: Option<u16>, loss: Option<RandomLoss>) -> Path {
-        Path { mtu, loss, ..Path::new(None, Box::new(|| true)) }
+        Path { mtu, loss, ..Path::new(None, Box::new(|| true), rand::random()) }
     }
 
     #[test]

@@ -1,6 +1,6 @@
-//! A UDP socket with a queue of delayed datagrams in each direction. Datagrams keep their order.
+//! A UDP socket with a queue of delayed datagrams in each direction.
 
-use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::io::{self, IoSliceMut};
 use std::net::SocketAddr;
 use std::pin::Pin;
@@ -10,16 +10,12 @@ use std::task::{Context, Poll, ready};
 use parking_lot::Mutex;
 use quinn::udp::{RecvMeta, Transmit};
 use quinn::{AsyncUdpSocket, UdpPoller};
-use tokio::sync::mpsc;
-use tokio::time::{Instant, Sleep, sleep_until};
+use tokio::task::JoinHandle;
 
 use crate::path::Path;
+use crate::queue::DelayQueue;
 
-struct Delayed<Metadata> {
-    arrival_time: Instant,
-    metadata: Metadata,
-    contents: Vec<u8>,
-}
+type SendQueue = Arc<Mutex<DelayQueue<Transmit<'static>>>>;
 
 #[derive(derive_more::Debug)]
 #[debug("EmulatedSocket({inner:?})")]
@@ -27,28 +23,28 @@ pub struct EmulatedSocket {
     inner: Arc<dyn AsyncUdpSocket>,
     send_path: Path,
     receive_path: Path,
-    outgoing: mpsc::UnboundedSender<Delayed<Transmit<'static>>>,
-    incoming: Mutex<VecDeque<Delayed<RecvMeta>>>,
-    receive_timer: Mutex<Pin<Box<Sleep>>>,
+    outgoing: SendQueue,
+    incoming: Mutex<DelayQueue<RecvMeta>>,
+    sender: JoinHandle<()>,
 }
 
 impl EmulatedSocket {
     pub fn new(inner: Arc<dyn AsyncUdpSocket>, send_path: Path, receive_path: Path) -> Self {
-        let (outgoing, queue) = mpsc::unbounded_channel();
-        tokio::spawn(send_delayed(Arc::downgrade(&inner), queue));
-        let receive_timer = Mutex::new(Box::pin(sleep_until(Instant::now())));
-        Self { inner, send_path, receive_path, outgoing, incoming: Mutex::default(), receive_timer }
+        let (outgoing, incoming) = (Arc::new(DelayQueue::new().into()), DelayQueue::new().into());
+        let sender = tokio::spawn(send_delayed(Arc::downgrade(&inner), Arc::clone(&outgoing)));
+        Self { inner, send_path, receive_path, outgoing, incoming, sender }
     }
 }
 
-async fn send_delayed(
-    socket: Weak<dyn AsyncUdpSocket>,
-    mut queue: mpsc::UnboundedReceiver<Delayed<Transmit<'static>>>,
-) {
-    while let Some(Delayed { arrival_time, metadata, contents }) = queue.recv().await {
-        if arrival_time > Instant::now() {
-            sleep_until(arrival_time).await;
-        }
+impl Drop for EmulatedSocket {
+    fn drop(&mut self) {
+        self.sender.abort();
+    }
+}
+
+async fn send_delayed(socket: Weak<dyn AsyncUdpSocket>, queue: SendQueue) {
+    loop {
+        let (metadata, contents) = poll_fn(|context| queue.lock().poll_batch(context)).await;
         let Some(socket) = socket.upgrade() else { return };
         // An error loses the datagram, as a network may.
         let _ = socket.try_send(&Transmit { contents: &contents, ..metadata });
@@ -59,18 +55,16 @@ impl AsyncUdpSocket for EmulatedSocket {
     fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
         let Transmit { destination, ecn, contents, segment_size, src_ip } = *transmit;
         let metadata = Transmit { destination, ecn, contents: &[], segment_size, src_ip };
-        let stride = segment_size.unwrap_or(contents.len());
-        let contents = self.send_path.filter_datagrams(contents, stride, destination);
+        let (path, stride) = (&self.send_path, segment_size.unwrap_or(contents.len()));
+        let contents = path.filter_datagrams(contents, stride, destination);
         if contents.is_empty() {
             return Ok(());
         }
-        if self.send_path.is_immediate() {
+        if path.is_immediate() {
             return self.inner.try_send(&Transmit { contents: &contents, ..metadata });
         }
-        if let Some(arrival_time) = self.send_path.draw_arrival_time(contents.len()) {
-            let delayed = Delayed { arrival_time, metadata, contents: contents.into_owned() };
-            // The receiver ends first only when the runtime shuts down.
-            let _ = self.outgoing.send(delayed);
+        if let Some(arrival_time) = path.draw_arrival_time(contents.len()) {
+            self.outgoing.lock().push_batch(path, arrival_time, metadata, &contents, stride);
         }
         Ok(())
     }
@@ -93,21 +87,13 @@ impl AsyncUdpSocket for EmulatedSocket {
                 if !contents.is_empty()
                     && let Some(arrival_time) = path.draw_arrival_time(contents.len())
                 {
-                    let metadata = RecvMeta { len: contents.len(), ..metadata };
-                    let contents = contents.into_owned();
-                    incoming.push_back(Delayed { arrival_time, metadata, contents });
+                    incoming.push_batch(path, arrival_time, metadata, &contents, metadata.stride);
                 }
             }
         }
-        let Some(first) = incoming.front() else { return Poll::Pending };
-        if first.arrival_time > Instant::now() {
-            let mut timer = self.receive_timer.lock();
-            timer.as_mut().reset(first.arrival_time);
-            ready!(timer.as_mut().poll(context));
-        }
-        buffers[0][..first.contents.len()].copy_from_slice(&first.contents);
-        metadata[0] = first.metadata;
-        incoming.pop_front();
+        let (original, contents) = ready!(incoming.poll_batch(context));
+        buffers[0][..contents.len()].copy_from_slice(&contents);
+        metadata[0] = RecvMeta { len: contents.len(), ..original };
         Poll::Ready(Ok(1))
     }
 

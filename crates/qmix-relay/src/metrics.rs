@@ -63,7 +63,7 @@ impl Metrics {
             ("peer_sent_bytes", "Frames sent to relays", &self.sent_bytes),
             ("peer_received_bytes", "Frames received from relays", &self.received_bytes),
             ("peer_quic_bytes", "QUIC datagrams of outgoing connections", &self.quic_bytes),
-            ("peer_parity_bytes", "Parity and its framing, in addition", &self.parity_bytes),
+            ("peer_parity_bytes", "Parity, in addition", &self.parity_bytes),
             ("response_bytes", "HTTPS response bodies", &self.response_bytes),
             ("link_sessions", "Links established", &self.sessions),
             ("link_overflows", "Send queues that overflowed", &self.queue_overflows),

@@ -31,6 +31,10 @@ pub struct Network {
     loss_percent: f64,
     /// The number of consecutive datagrams that are lost together. The default is 1.
     loss_burst_count: Option<NonZeroU32>,
+    /// The share of datagrams that are late, each way, so that others overtake them.
+    reorder_percent: f64,
+    /// Upper bound of the random time by which each of those is late.
+    reorder_delay_ms: u32,
     /// Members with another link. The last entry that names a member applies.
     links: Vec<LinkOverride>,
     /// The wall clocks of each group's members are this far behind, exact, and this far ahead, in
@@ -75,16 +79,27 @@ impl Network {
             mtu: self.mtu,
             loss_percent: self.loss_percent,
             loss_burst_count: self.loss_burst_count,
+            reorder_percent: self.reorder_percent,
+            reorder_delay_ms: self.reorder_delay_ms,
             member_links: member_links.collect(),
         }
     }
 
     pub(super) fn validate(&self, topology: &Topology) -> Result<()> {
-        let Self { delay_ms, loss_percent, .. } = self;
+        let Self { delay_ms, loss_percent, reorder_percent, reorder_delay_ms, .. } = self;
         ensure!(delay_ms.is_sorted(), "delay_ms {delay_ms:?} must ascend");
         ensure!(
             (0.0..100.0).contains(loss_percent),
             "loss_percent {loss_percent} must be at least 0 and below 100"
+        );
+        ensure!(
+            (0.0..=100.0).contains(reorder_percent),
+            "reorder_percent {reorder_percent} must be from 0 to 100"
+        );
+        ensure!(
+            (*reorder_percent > 0.0) == (*reorder_delay_ms > 0),
+            "reorder_percent {reorder_percent} and reorder_delay_ms {reorder_delay_ms} must both be \
+             0 or both above 0"
         );
         if let Some(mtu) = self.mtu {
             ensure!(mtu >= MIN_MTU, "mtu {mtu} must be at least {MIN_MTU}");

@@ -80,7 +80,7 @@ async fn false_reports_on_new_connections_share_one_parity_budget() {
     config.bandwidth_mbit = 8.try_into().unwrap();
     let links = LinkSettings { mtu: Some(1500), ..Default::default() };
     let (relay, probe) = start_probed_relay(config, links).await;
-    let report = LossReport { lost_count: u64::MAX, burst_count: 1 << 40, repaired_bytes: 0 };
+    let report = LossReport { lost_count: i64::MAX, burst_count: 1 << 40, repaired_bytes: 0 };
     for number in 0..20 {
         let peer = MockPeer::accept_relay(&endpoint, OneTimePublicKey([9; 32])).await;
         peer.connection.send_datagram(encode(&report).into()).unwrap();

@@ -13,6 +13,7 @@ use quinn::congestion::{Controller, ControllerFactory};
 use quinn_proto::RttEstimator;
 
 use super::backlog::Backlog;
+use crate::net::get_time;
 use crate::net::parity::LossMonitor;
 
 /// The lowest rate, as a fraction of `max_rate`.
@@ -24,6 +25,9 @@ const MAX_RANDOM_LOSS_COUNT: u64 = 2;
 /// One burst of random loss can exceed `MAX_RANDOM_LOSS` of a small round, so `loss_credit_bytes`
 /// carries over the loss allowance that earlier rounds did not use, up to this limit.
 const MAX_LOSS_CREDIT_BYTES: f64 = 64e3;
+/// The receiver reports a repair about this much later than it acknowledges the datagram, so the
+/// allowance of a round's last bytes carries over as well.
+const REPORT_DELAY: Duration = Duration::from_millis(150);
 /// Votes wait in the path's queue too, so with a longer delay there neither the rate nor the window
 /// grows. Delay never lowers them: other traffic or a busy peer may cause it, whatever the rate is.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(150);
@@ -53,7 +57,7 @@ const BASE_RTT_PERIOD: Duration = Duration::from_secs(10);
 struct Round {
     start: Option<Instant>,
     acknowledged_bytes: u64,
-    /// The loss that QUIC detected, and the loss that parity repaired. They overlap.
+    /// The loss that QUIC detected, and the loss that parity repaired.
     lost_bytes: u64,
     repaired_bytes: u64,
     /// The sum of the round-trip times of all acknowledged bytes.
@@ -93,11 +97,11 @@ impl RateController {
             max_rate,
             rate: initial_rate.max(MIN_RATE_FRACTION * max_rate),
             increase: MAX_INCREASE,
-            decrease_time: Instant::now(),
+            decrease_time: get_time(),
             round: Round::default(),
             rtt: Duration::ZERO,
             min_rtts: [Duration::MAX; 2],
-            period_start: Instant::now(),
+            period_start: get_time(),
             datagram_bytes: 1,
         }
     }
@@ -121,8 +125,8 @@ impl RateController {
         let Round { acknowledged_bytes, lost_bytes, repaired_bytes, .. } = self.round;
         let sent_bytes = (acknowledged_bytes + lost_bytes) as f64;
         let tolerated_loss_bytes = MAX_RANDOM_LOSS_COUNT * self.datagram_bytes;
-        let loss =
-            lost_bytes.max(repaired_bytes).saturating_sub(tolerated_loss_bytes) as f64 / sent_bytes;
+        let loss_bytes = lost_bytes.saturating_add(repaired_bytes);
+        let loss = loss_bytes.saturating_sub(tolerated_loss_bytes) as f64 / sent_bytes;
         (loss, self.loss_credit_bytes + (MAX_RANDOM_LOSS - loss) * sent_bytes)
     }
 
@@ -139,7 +143,9 @@ impl RateController {
         let (loss, credit_bytes) = self.compute_round_loss();
         let round = std::mem::take(&mut self.round);
         let sent_bytes = (round.acknowledged_bytes + round.lost_bytes) as f64;
-        self.loss_credit_bytes = credit_bytes.clamp(0.0, MAX_LOSS_CREDIT_BYTES);
+        let unreported_bytes = sent_bytes.min(self.rate * REPORT_DELAY.as_secs_f64());
+        self.loss_credit_bytes =
+            credit_bytes.clamp(0.0, MAX_LOSS_CREDIT_BYTES + MAX_RANDOM_LOSS * unreported_bytes);
         let mean_rtt = round.byte_seconds / round.acknowledged_bytes as f64;
         let queue_delay = mean_rtt - self.get_base_rtt().as_secs_f64();
         let utilization = sent_bytes / (self.rate * min_duration.as_secs_f64());
@@ -194,7 +200,6 @@ impl Controller for RateController {
     }
 
     fn on_congestion_event(&mut self, now: Instant, send_time: Instant, _: bool, lost_bytes: u64) {
-        self.monitor.record_detected_loss(now, lost_bytes);
         self.backlog.add_bytes(lost_bytes);
         if send_time >= self.decrease_time {
             // Zero bytes mean that a router has marked a datagram instead of dropping it.
@@ -354,10 +359,27 @@ mod tests {
     }
 
     #[test]
+    fn repairs_that_are_reported_in_the_round_after_a_burst_do_not_lower_the_rate() {
+        let Path { mut controller, mut now, .. } = Path::new(MAX_RATE);
+        controller.rate = MAX_RATE;
+        for (byte_count, repaired_bytes) in [(10_000_000, 0), (100, 200_000)] {
+            now += 2 * RTT;
+            controller.record_delivery(now - RTT, now - 2 * RTT, byte_count);
+            let report = LossReport { repaired_bytes, ..Default::default() };
+            controller.monitor.record_report(now, report);
+            controller.update_rate(now);
+        }
+        assert_eq!(controller.rate, MAX_RATE);
+    }
+
+    #[test]
     fn light_loss_starts_parity_and_heavy_loss_stops_it_within_the_round() {
         let Path { mut controller, now, .. } = Path::new(MAX_RATE);
         controller.record_delivery(now + RTT, now, 1_000_000);
         for (lost_bytes, is_expected) in [(10_000, true), (200_000, false), (1400, false)] {
+            let lost_count = lost_bytes as i64 / 1400;
+            let report = LossReport { lost_count, burst_count: 1, repaired_bytes: 0 };
+            controller.monitor.record_report(now + RTT, report);
             controller.on_congestion_event(now + RTT, now, false, lost_bytes);
             assert_eq!(controller.monitor.needs_parity(), is_expected, "{lost_bytes}");
         }

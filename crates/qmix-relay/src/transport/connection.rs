@@ -16,6 +16,7 @@ use quinn::{
 };
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::net::get_time;
 use crate::runtime::scope::Scope;
 
 /// The runtime of one endpoint. Its tasks end with the scope, and their panics stop the relay.
@@ -73,6 +74,10 @@ impl Runtime for EndpointRuntime {
                 task.now_or_never();
             }
         });
+    }
+
+    fn now(&self) -> Instant {
+        get_time()
     }
 
     fn wrap_udp_socket(&self, socket: std::net::UdpSocket) -> io::Result<Arc<dyn AsyncUdpSocket>> {

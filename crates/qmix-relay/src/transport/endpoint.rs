@@ -14,14 +14,19 @@ use quinn::{
 use quinn_proto::RandomConnectionIdGenerator;
 
 use super::Link;
+use super::backlog::Backlog;
 use super::budget::MAX_WINDOW_BYTES;
 use super::congestion::RateController;
 use super::connection::{EndpointRuntime, OwnedConnection};
 use super::wire::Class;
+use crate::metrics::Metrics;
 use crate::net::parity::{self, LossMonitor, ParitySender, SentBytes};
+use crate::net::tls::TlsIdentity;
 use crate::net::udp::{MAX_PAYLOAD_BYTES, build_layered_socket, enlarge_receive_buffers};
+use crate::runtime::byte_rate_limit::ByteRateLimit;
 use crate::runtime::scope::Scope;
 use crate::services::Services;
+use crate::uplink::Uplink;
 
 /// What a connection may send before it is known to come from a peer.
 const INITIAL_WINDOW_BYTES: u32 = 1 << 10;
@@ -74,25 +79,40 @@ pub fn open_peer_port(
     identity: &IdentitySecret,
     address: SocketAddr,
 ) -> anyhow::Result<PeerPort> {
-    let tls_config = QuicServerConfig::try_from(services.tls.build_peer_server_config())?;
-    let mut transport = build_transport_config();
-    transport.mtu_discovery_config(None).datagram_send_buffer_size(REPORT_BUFFER_BYTES);
-    let mut server_config = ServerConfig::with_crypto(Arc::new(tls_config));
-    server_config.transport_config(transport.into()).migration(false);
-    // With this key, a restarted relay ends its old connections without a timeout at the peers.
-    let reset_key = hash_bytes("qmix v1 stateless reset", identity.expose_seed());
-    let mut config = EndpointConfig::new(Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &reset_key.0)));
-    config.cid_generator(|| Box::new(RandomConnectionIdGenerator::default()));
-    // The fixed bit distinguishes QUIC's datagrams from parity frames.
-    config.grease_quic_bit(false);
-    let config = enlarge_receive_buffers(config);
     let _guard = services.link_runtime.enter();
-    let socket = (services.bind_socket)(address, None)?;
-    let socket = services.parity.clone().wrap_socket(socket);
-    let runtime = EndpointRuntime::new(scope.with_runtime(&services.link_runtime));
-    let endpoint =
-        Endpoint::new_with_abstract_socket(config, Some(server_config), socket, runtime.clone())?;
-    Ok(PeerPort { endpoint, runtime })
+    let socket = services.parity.clone().wrap_socket((services.bind_socket)(address, None)?);
+    PeerPort::new(scope.with_runtime(&services.link_runtime), socket, &services.tls, identity)
+}
+
+impl PeerPort {
+    pub(super) fn new(
+        scope: Scope,
+        socket: Arc<dyn AsyncUdpSocket>,
+        tls: &TlsIdentity,
+        identity: &IdentitySecret,
+    ) -> anyhow::Result<Self> {
+        let tls_config = QuicServerConfig::try_from(tls.build_peer_server_config())?;
+        let mut transport = build_transport_config();
+        transport.mtu_discovery_config(None).datagram_send_buffer_size(REPORT_BUFFER_BYTES);
+        let mut server_config = ServerConfig::with_crypto(Arc::new(tls_config));
+        server_config.transport_config(transport.into()).migration(false);
+        // With this key, a restarted relay ends its old connections without a timeout at the peers.
+        let reset_key = hash_bytes("qmix v1 stateless reset", identity.expose_seed());
+        let mut config =
+            EndpointConfig::new(Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &reset_key.0)));
+        config.cid_generator(|| Box::new(RandomConnectionIdGenerator::default()));
+        // The fixed bit distinguishes QUIC's datagrams from parity frames.
+        config.grease_quic_bit(false);
+        let config = enlarge_receive_buffers(config);
+        let runtime = EndpointRuntime::new(scope);
+        let endpoint = Endpoint::new_with_abstract_socket(
+            config,
+            Some(server_config),
+            socket,
+            runtime.clone(),
+        )?;
+        Ok(Self { endpoint, runtime })
+    }
 }
 
 #[derive(derive_more::Deref)]
@@ -108,22 +128,44 @@ impl Link {
         &self,
         address: SocketAddr,
     ) -> anyhow::Result<OutgoingConnection> {
-        let monitor = Arc::<LossMonitor>::default();
-        let (backlog, max_rate) = (self.backlog.clone(), self.services.uplink.max_rate);
-        let controller = RateController::new(backlog, monitor.clone(), self.initial_rate, max_rate);
-        let mut transport = build_transport_config();
-        transport.congestion_controller_factory(Arc::new(controller));
-        transport.datagram_receive_buffer_size(Some(REPORT_BUFFER_BYTES));
-        transport.keep_alive_interval(Some(KEEP_ALIVE_INTERVAL));
-        let tls_config = self.services.tls.build_peer_client_config(self.signing_key);
-        let mut config = ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls_config)?));
-        config.transport_config(transport.into());
         let local_ip: IpAddr = match address {
             SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
             SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
         };
         let socket = (self.services.bind_socket)((local_ip, 0).into(), Some(&self.name))?;
-        let socket = self.services.uplink.wrap_peer_socket(socket);
+        let tls_config = self.services.tls.build_peer_client_config(self.signing_key);
+        self.connector.connect(socket, tls_config, address).await
+    }
+}
+
+/// What the successive connections to one peer share.
+pub(super) struct Connector {
+    pub scope: Scope,
+    pub uplink: Arc<Uplink>,
+    pub metrics: Arc<Metrics>,
+    pub backlog: Arc<Backlog>,
+    /// The bytes per second at which each connection starts.
+    pub initial_rate: f64,
+    pub parity_limit: Arc<ByteRateLimit>,
+}
+
+impl Connector {
+    pub async fn connect(
+        &self,
+        socket: Arc<dyn AsyncUdpSocket>,
+        tls_config: rustls::ClientConfig,
+        address: SocketAddr,
+    ) -> anyhow::Result<OutgoingConnection> {
+        let monitor = Arc::<LossMonitor>::default();
+        let (backlog, max_rate) = (self.backlog.clone(), self.uplink.max_rate);
+        let controller = RateController::new(backlog, monitor.clone(), self.initial_rate, max_rate);
+        let mut transport = build_transport_config();
+        transport.congestion_controller_factory(Arc::new(controller));
+        transport.datagram_receive_buffer_size(Some(REPORT_BUFFER_BYTES));
+        transport.keep_alive_interval(Some(KEEP_ALIVE_INTERVAL));
+        let mut config = ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls_config)?));
+        config.transport_config(transport.into());
+        let socket = self.uplink.wrap_peer_socket(socket);
         let runtime = EndpointRuntime::new(self.scope.clone());
         let parity = Arc::new(self.build_parity_sender(socket, monitor));
         let socket = build_layered_socket(parity.clone());
@@ -140,12 +182,12 @@ impl Link {
         socket: Arc<dyn AsyncUdpSocket>,
         monitor: Arc<LossMonitor>,
     ) -> ParitySender {
-        let services = self.services.clone();
+        let (metrics, uplink) = (self.metrics.clone(), self.uplink.clone());
         let record_bytes = move |SentBytes { quic_bytes, parity_bytes }| {
-            services.metrics.quic_bytes.inc_by(quic_bytes as u64);
+            metrics.quic_bytes.inc_by(quic_bytes as u64);
             if parity_bytes > 0 {
-                services.metrics.parity_bytes.inc_by(parity_bytes as u64);
-                services.uplink.charge_bytes(parity_bytes);
+                metrics.parity_bytes.inc_by(parity_bytes as u64);
+                uplink.charge_bytes(parity_bytes);
             }
         };
         ParitySender::new(socket, monitor, self.parity_limit.clone(), record_bytes)

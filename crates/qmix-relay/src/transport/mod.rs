@@ -9,6 +9,8 @@ mod inbound;
 mod outbound;
 mod queue_delay;
 mod send_queue;
+#[cfg(test)]
+mod tests;
 mod wire;
 
 use std::collections::BTreeMap;
@@ -30,6 +32,7 @@ use budget::{
     ReceiveBudget, build_control_limit, build_parity_limit, build_priority_limit,
     compute_initial_rate, get_own_position,
 };
+use endpoint::Connector;
 pub use endpoint::{PeerPort, open_peer_port};
 pub use inbound::serve_peers;
 pub use outbound::Command;
@@ -78,10 +81,7 @@ struct Link {
     /// The limit on the control messages to the peer.
     control_limit: ByteRateLimit,
     priority_limit: ByteRateLimit,
-    /// The bytes per second at which each connection starts.
-    initial_rate: f64,
-    /// A new connection does not reset it.
-    parity_limit: Arc<ByteRateLimit>,
+    connector: Connector,
     budget: ReceiveBudget,
     reader: Mutex<Option<JoinHandle<()>>>,
     /// Messages may have been lost.
@@ -119,6 +119,15 @@ impl Transport {
             let peer_rate = descriptor.bandwidth_mbit.map(|mbit| compute_payload_rate(mbit.get()));
             let path_rate = peer_rate.unwrap_or(f64::INFINITY).min(services.uplink.max_rate);
             let share = LinkShare::new(&config.signer.committee, own_position, peer);
+            let backlog = Arc::new(Backlog::new(services.uplink.readiness.clone()));
+            let connector = Connector {
+                scope: scope.clone(),
+                uplink: services.uplink.clone(),
+                metrics: services.metrics.clone(),
+                backlog: backlog.clone(),
+                initial_rate: compute_initial_rate(share, path_rate),
+                parity_limit: build_parity_limit(share, path_rate).into(),
+            };
             let link = Arc::new(Link {
                 scope: scope.clone(),
                 services: services.clone(),
@@ -132,11 +141,10 @@ impl Transport {
                 last_error: Mutex::new(Some("no connection was attempted yet".into())),
                 queues: SEND_QUEUE_BYTES.map(SendQueue::new),
                 released: SendQueue::new(usize::MAX),
-                backlog: Arc::new(Backlog::new(services.uplink.readiness.clone())),
+                backlog,
                 control_limit: build_control_limit(config, peer),
                 priority_limit: build_priority_limit(share, services.uplink.max_rate),
-                initial_rate: compute_initial_rate(share, path_rate),
-                parity_limit: build_parity_limit(share, path_rate).into(),
+                connector,
                 budget: ReceiveBudget::new(config, peer, services.uplink.max_rate),
                 reader: Mutex::default(),
                 loss: Notify::new(),

@@ -93,6 +93,8 @@ pub struct LinkSpec {
     pub mtu: Option<u16>,
     pub loss_percent: f64,
     pub loss_burst_count: Option<NonZeroU32>,
+    pub reorder_percent: f64,
+    pub reorder_delay_ms: u32,
     /// Exceptions to `bandwidth_mbit`. The last entry for a member applies.
     pub member_links: Vec<MemberLink>,
 }
@@ -283,6 +285,8 @@ impl NetworkSpec {
             mtu: links.mtu,
             loss_percent: links.loss_percent,
             loss_burst_count: links.loss_burst_count,
+            reorder_percent: links.reorder_percent,
+            reorder_delay_ms: links.reorder_delay_ms,
             delay_ms: peers.filter(|&peer| peer != relay).map(draw_delay).collect(),
         }
     }

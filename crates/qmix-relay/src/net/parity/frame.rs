@@ -1,34 +1,52 @@
-//! The format of a frame: a zero byte, a [`Header`], a tag and a shard.
+//! The format of a frame: a [`Header`], a tag and a body.
 //!
-//! The first byte of a QUIC datagram is never zero, because the listener does not allow greasing.
-//! The shard of a data frame is the datagram's length in 2 bytes, the datagram, and padding to an
-//! even length. The tag authenticates only the header: QUIC authenticates each repaired datagram.
+//! The body of a parity frame is a Reed-Solomon shard, and that of any other frame a QUIC datagram.
+//! The tag authenticates only the header: QUIC authenticates each datagram.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-const MARKER: u8 = 0;
-const HEADER_BYTES: usize = 7;
+/// This bit of the first byte is set in every QUIC datagram, because the listener does not allow
+/// greasing, and in no frame.
+const QUIC_FIXED_BIT: u8 = 0x40;
 const TAG_BYTES: usize = 4;
-pub const PREFIX_BYTES: usize = 1 + HEADER_BYTES + TAG_BYTES;
+/// The lengths of a header with its tag.
+pub const DATA_PREFIX_BYTES: usize = 5 + TAG_BYTES;
+pub const PARITY_PREFIX_BYTES: usize = DATA_PREFIX_BYTES + 3;
 const LENGTH_BYTES: usize = 2;
 /// Upper bound on a frame's length minus that of the longest datagram in its block.
-pub const OVERHEAD_BYTES: u16 = (PREFIX_BYTES + LENGTH_BYTES + 1) as u16;
+pub const OVERHEAD_BYTES: u16 = (PARITY_PREFIX_BYTES + LENGTH_BYTES + 1) as u16;
 
 type Tag = [u8; TAG_BYTES];
 
-/// The frames of a block have consecutive sequence numbers, data frames first. In a data frame, all
-/// other fields are 0.
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-pub struct Header {
-    pub sequence: u32,
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub enum FrameKind {
+    /// A datagram with the header's sequence number, which belongs to no block.
+    Data,
+    /// The same within a block, for which parity may follow.
+    BlockData,
+    /// Parity for the block that starts at the header's sequence number.
+    Parity(ParityPosition),
+    /// An MTU probe, which precedes the header's sequence number and has none, since it is expected to
+    /// be lost. It is padded to the longest frame, so the MTU that QUIC finds allows for the framing.
+    Probe([u8; OVERHEAD_BYTES as usize - DATA_PREFIX_BYTES]),
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct ParityPosition {
     pub data_count: u8,
     pub parity_count: u8,
     pub parity_index: u8,
 }
 
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    pub kind: FrameKind,
+    pub sequence: u32,
+}
+
 /// The key of one connection's tags.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct TagKey(pub [u8; 32]);
 
 impl TagKey {
@@ -44,62 +62,50 @@ impl TagKey {
         *digest.as_bytes().first_chunk().expect("a digest has 32 bytes")
     }
 
-    /// Appends the part of a frame that precedes its shard.
-    pub fn write_prefix(&self, header: Header, output: &mut Vec<u8>) {
-        output.push(MARKER);
+    pub fn write_frame(&self, header: Header, body: &[u8], output: &mut Vec<u8>) {
+        let start = output.len();
         header.serialize(output).expect("writing to a Vec cannot fail");
-        output.extend(self.compute_tag(&output[output.len() - HEADER_BYTES..]));
+        output.extend(self.compute_tag(&output[start..]));
+        output.extend_from_slice(body);
     }
 }
 
 pub fn is_frame(datagram: &[u8]) -> bool {
-    datagram.first() == Some(&MARKER)
+    datagram.first().is_some_and(|byte| byte & QUIC_FIXED_BIT == 0)
 }
 
 pub fn count_shard_bytes(datagram_bytes: usize) -> usize {
     (LENGTH_BYTES + datagram_bytes).next_multiple_of(2)
 }
 
-pub fn write_shard(datagram: &[u8], output: &mut Vec<u8>) {
-    let end = output.len() + count_shard_bytes(datagram.len());
-    output.extend((datagram.len() as u16).to_le_bytes());
-    output.extend_from_slice(datagram);
-    output.resize(end, 0);
-}
-
-/// Returns a data frame that belongs to no block, since its tag is invalid.
-pub fn build_unnumbered_frame(datagram: &[u8]) -> Vec<u8> {
-    let mut frame = vec![0; PREFIX_BYTES];
-    write_shard(datagram, &mut frame);
-    frame
-}
-
-/// Returns the datagram in the shard of a data frame.
-pub fn extract_datagram(shard: &Bytes) -> Option<Bytes> {
-    let end = LENGTH_BYTES + usize::from(u16::from_le_bytes(*shard.first_chunk()?));
-    (end <= shard.len()).then(|| shard.slice(LENGTH_BYTES..end))
-}
-
-pub fn pad_shard(shard: &[u8], shard_bytes: usize) -> std::borrow::Cow<'_, [u8]> {
-    let mut shard = std::borrow::Cow::from(shard);
-    if shard.len() != shard_bytes {
-        shard.to_mut().resize(shard_bytes, 0);
-    }
+/// Returns the input of the Reed-Solomon code for `datagram`: its length, its bytes and padding.
+pub fn build_shard(datagram: &[u8], shard_bytes: usize) -> Vec<u8> {
+    let mut shard = Vec::with_capacity(shard_bytes);
+    shard.extend((datagram.len() as u16).to_le_bytes());
+    shard.extend_from_slice(datagram);
+    shard.resize(shard_bytes, 0);
     shard
+}
+
+/// The inverse of [`build_shard`]. The result keeps no padding allocated.
+pub fn extract_datagram(shard: &[u8]) -> Option<Bytes> {
+    let (length, rest) = shard.split_first_chunk()?;
+    rest.get(..u16::from_le_bytes(*length).into()).map(Bytes::copy_from_slice)
 }
 
 pub struct Frame<'datagram> {
     pub header: Header,
-    header_bytes: &'datagram [u8; HEADER_BYTES],
+    header_bytes: &'datagram [u8],
     tag: &'datagram Tag,
-    pub shard: &'datagram [u8],
+    pub body: &'datagram [u8],
 }
 
 impl<'datagram> Frame<'datagram> {
     pub fn parse(datagram: &'datagram [u8]) -> Option<Self> {
-        let (header_bytes, rest) = datagram.strip_prefix(&[MARKER])?.split_first_chunk()?;
-        let (tag, shard) = rest.split_first_chunk()?;
-        Some(Self { header: borsh::from_slice(header_bytes).ok()?, header_bytes, tag, shard })
+        let mut rest = Some(datagram).filter(|datagram| is_frame(datagram))?;
+        let header = Header::deserialize(&mut rest).ok()?;
+        let (tag, body) = rest.split_first_chunk()?;
+        Some(Self { header, header_bytes: &datagram[..datagram.len() - rest.len()], tag, body })
     }
 
     pub fn has_valid_tag(&self, key: &TagKey) -> bool {

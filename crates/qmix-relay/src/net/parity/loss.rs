@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 
 use super::{MAX_DATA_COUNT, MAX_PARITY_COUNT};
+use crate::net::get_time;
 
 /// The weight of a datagram in the estimate falls by a factor of e in this time.
 const HISTORY_DURATION: Duration = Duration::from_secs(60);
@@ -20,10 +21,11 @@ const PRIOR_DATAGRAM_COUNT: f64 = 100.0;
 const MAX_FAILURE_PROBABILITY: f64 = 5e-4;
 
 /// What the receiver has observed since its previous report. A burst is a run of lost frames.
+/// Frames that arrive after they were counted as lost are subtracted, so a count can be negative.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LossReport {
-    pub lost_count: u64,
-    pub burst_count: u64,
+    pub lost_count: i64,
+    pub burst_count: i64,
     pub repaired_bytes: u64,
 }
 
@@ -69,17 +71,6 @@ struct History {
     update_time: Instant,
     /// Losses before this time are attributed to congestion, and do not enter `estimate`.
     hold_end: Instant,
-    /// The receiver measures the loss, because the latest datagrams were numbered.
-    is_reported: bool,
-}
-
-impl History {
-    fn add_losses(&mut self, now: Instant, lost_count: u64, burst_count: u64) {
-        if now >= self.hold_end {
-            self.estimate.lost_count += lost_count as f64;
-            self.estimate.burst_count += burst_count.min(lost_count) as f64;
-        }
-    }
 }
 
 /// The state that a connection's congestion controller shares with its [`super::ParitySender`].
@@ -91,14 +82,9 @@ pub struct LossMonitor {
 
 impl Default for LossMonitor {
     fn default() -> Self {
-        let (estimate, now) = (LossEstimate::default(), Instant::now());
-        let history = History {
-            estimate,
-            confirmed_estimate: estimate,
-            update_time: now,
-            hold_end: now,
-            is_reported: false,
-        };
+        let (estimate, now) = (LossEstimate::default(), get_time());
+        let history =
+            History { estimate, confirmed_estimate: estimate, update_time: now, hold_end: now };
         Self { history: history.into(), repaired_bytes: 0.into(), mtu: u16::MAX.into() }
     }
 }
@@ -111,14 +97,6 @@ impl LossMonitor {
 
     pub(super) fn get_mtu(&self) -> usize {
         self.mtu.load(Relaxed).into()
-    }
-
-    /// Records that QUIC has declared consecutive datagrams of `byte_count` bytes in total as lost.
-    pub fn record_detected_loss(&self, now: Instant, byte_count: u64) {
-        let mut history = self.history.lock();
-        if !history.is_reported {
-            history.add_losses(now, byte_count.div_ceil(self.get_mtu() as u64), 1);
-        }
     }
 
     /// Records that the loss so far was random.
@@ -142,18 +120,17 @@ impl LossMonitor {
         self.repaired_bytes.swap(0, Relaxed)
     }
 
-    pub(super) fn clear_estimate(&self, now: Instant) {
-        let mut history = self.history.lock();
-        (history.estimate, history.confirmed_estimate) = Default::default();
-        history.hold_end = now;
-    }
-
     pub fn record_report(&self, now: Instant, report: LossReport) {
         self.repaired_bytes.fetch_add(report.repaired_bytes, Relaxed);
-        self.history.lock().add_losses(now, report.lost_count, report.burst_count);
+        let mut history = self.history.lock();
+        if now >= history.hold_end {
+            let LossEstimate { lost_count, burst_count, .. } = &mut history.estimate;
+            *lost_count = (*lost_count + report.lost_count as f64).max(0.0);
+            *burst_count = (*burst_count + report.burst_count as f64).clamp(0.0, *lost_count);
+        }
     }
 
-    pub(super) fn record_sent(&self, now: Instant, datagram_count: usize, is_numbered: bool) {
+    pub(super) fn record_sent(&self, now: Instant, datagram_count: usize) {
         let mut history = self.history.lock();
         let age = now - std::mem::replace(&mut history.update_time, now);
         let weight = (-age.div_duration_f64(HISTORY_DURATION)).exp();
@@ -164,7 +141,6 @@ impl LossMonitor {
             lost_count: weight * lost_count,
             burst_count: weight * burst_count,
         };
-        history.is_reported = is_numbered;
     }
 
     /// Returns whether a full block gets any parity.

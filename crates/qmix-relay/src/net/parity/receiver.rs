@@ -1,14 +1,15 @@
-//! The socket of the peer port, which unpacks frames and repairs lost datagrams.
+//! The socket of the peer port, which unpacks frames, orders their datagrams and repairs lost ones.
 //!
 //! It keeps state only for authenticated connections, and only from frames with a valid tag.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io::{self, IoSliceMut};
 use std::net::SocketAddr;
+use std::pin::Pin;
 use std::sync::{Arc, Weak};
-use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -16,10 +17,12 @@ use qmix_protocol::context::encode;
 use quinn::udp::RecvMeta;
 use quinn::{AsyncUdpSocket, Connection};
 use tokio::sync::Notify;
+use tokio::time::{Sleep, sleep};
 
-use super::frame::{Frame, TagKey, extract_datagram, is_frame};
+use super::frame::{Frame, FrameKind, TagKey, is_frame};
 use super::loss::LossReport;
-use super::window::Window;
+use super::window::{ReadyQueue, Window};
+use crate::net::get_time;
 use crate::net::udp::{SocketLayer, build_layered_socket};
 
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(50);
@@ -40,8 +43,15 @@ pub struct ParityReceiver {
 struct RepairingSocket {
     socket: Arc<dyn AsyncUdpSocket>,
     receiver: Arc<ParityReceiver>,
-    /// The rest of one read from `socket`, and its repairs.
-    ready_datagrams: Mutex<VecDeque<(RecvMeta, Bytes)>>,
+    state: Mutex<ReadState>,
+}
+
+struct ReadState {
+    /// What one read from `socket` has released, and did not fit its buffers.
+    ready: ReadyQueue,
+    /// No gap of any session expires earlier.
+    deadline: Option<Instant>,
+    timer: Pin<Box<Sleep>>,
 }
 
 impl ParityReceiver {
@@ -49,7 +59,9 @@ impl ParityReceiver {
         self: Arc<Self>,
         socket: Arc<dyn AsyncUdpSocket>,
     ) -> Arc<dyn AsyncUdpSocket> {
-        let layer = RepairingSocket { socket, receiver: self, ready_datagrams: Mutex::default() };
+        let timer = Box::pin(sleep(Duration::ZERO));
+        let state = ReadState { ready: ReadyQueue::new(), deadline: None, timer }.into();
+        let layer = RepairingSocket { socket, receiver: self, state };
         build_layered_socket(Arc::new(layer))
     }
 
@@ -60,7 +72,7 @@ impl ParityReceiver {
         let session = self.open_session(connection.remote_address(), key, data_rate);
         loop {
             session.report_changed.notified().await;
-            let report = std::mem::take(&mut session.window.lock().report);
+            let report = std::mem::take(&mut session.window.lock().gaps.report);
             if report != LossReport::default() {
                 // A report may be lost anyway, and the connection's reader handles its end.
                 let _ = connection.send_datagram(encode(&report).into());
@@ -76,44 +88,95 @@ impl ParityReceiver {
         key: TagKey,
         data_rate: f64,
     ) -> Arc<Session> {
-        let (window, report_changed) = (Window::new(data_rate).into(), Notify::new());
+        let (window, report_changed) = (Window::new(get_time(), data_rate).into(), Notify::new());
         let session = Arc::new(Session { key, window, report_changed });
         let mut sessions = self.sessions.lock();
         sessions.retain(|_, session| session.strong_count() > 0);
         sessions.insert(address, Arc::downgrade(&session));
         session
     }
+}
 
-    /// Passes the QUIC datagram in `datagram` to `deliver`, and then those that it repairs.
-    pub(super) fn unpack_datagram(
-        &self,
-        address: SocketAddr,
-        datagram: &[u8],
-        mut deliver: impl FnMut(Bytes),
-    ) {
-        let Some(frame) = Frame::parse(datagram) else {
-            return deliver(Bytes::copy_from_slice(datagram));
-        };
-        let shard = Bytes::copy_from_slice(frame.shard);
-        if frame.header.data_count == 0 {
-            extract_datagram(&shard).map(&mut deliver);
+/// Adds a datagram of `byte_count` bytes to `batch`, if all but the last one keep an equal length.
+/// Returns its offset.
+fn extend_batch(batch: &mut RecvMeta, byte_count: usize) -> Option<usize> {
+    if batch.len == 0 {
+        batch.stride = byte_count;
+    } else if byte_count > batch.stride || !batch.len.is_multiple_of(batch.stride) {
+        return None;
+    }
+    batch.len += byte_count;
+    Some(batch.len - byte_count)
+}
+
+impl ReadState {
+    /// Replaces the frames in `buffer` by their datagrams, as far as those are next in order.
+    fn unpack_batch(&mut self, receiver: &ParityReceiver, buffer: &mut [u8], batch: &mut RecvMeta) {
+        let (original, stride) = (*batch, batch.stride.max(1));
+        if self.ready.is_empty() && !buffer[..batch.len].chunks(stride).any(is_frame) {
+            return;
         }
-        let session = self.sessions.lock().get(&address).and_then(Weak::upgrade);
-        if let Some(session) = session.filter(|session| frame.has_valid_tag(&session.key)) {
-            let mut window = session.window.lock();
-            window.insert_frame(frame.header, shard).into_iter().for_each(deliver);
-            if window.report != LossReport::default() {
-                session.report_changed.notify_one();
+        let session = receiver.sessions.lock().get(&batch.addr).and_then(Weak::upgrade);
+        let mut window = session.as_ref().map(|session| (&session.key, session.window.lock()));
+        let now = get_time();
+        batch.len = 0;
+        for start in (0..original.len).step_by(stride) {
+            let end = original.len.min(start + stride);
+            let due_bytes = match (Frame::parse(&buffer[start..end]), &mut window) {
+                (Some(frame), Some((key, window))) if frame.has_valid_tag(key) => {
+                    window.insert_frame(now, original, &frame).then_some(frame.body.len())
+                }
+                (Some(frame), _) if matches!(frame.header.kind, FrameKind::Parity(_)) => None,
+                (frame, _) => Some(frame.map_or(end - start, |frame| frame.body.len())),
+            };
+            if let Some(range) = due_bytes.map(|byte_count| end - byte_count..end) {
+                match self.ready.is_empty().then(|| extend_batch(batch, range.len())).flatten() {
+                    Some(offset) => buffer.copy_within(range, offset),
+                    None => {
+                        self.ready.push_back((original, Bytes::copy_from_slice(&buffer[range])))
+                    }
+                }
+            }
+            if let Some((_, window)) = &mut window {
+                window.release_datagrams(&mut self.ready);
+            }
+        }
+        if let Some((session, (_, window))) = session.as_ref().zip(window) {
+            self.track_gaps(session, &window);
+        }
+    }
+
+    fn track_gaps(&mut self, session: &Session, window: &Window) {
+        self.deadline = self.deadline.into_iter().chain(window.gaps.get_deadline()).min();
+        if window.gaps.report != LossReport::default() {
+            session.report_changed.notify_one();
+        }
+    }
+
+    fn expire_gaps(&mut self, receiver: &ParityReceiver) {
+        if self.deadline.take_if(|deadline| *deadline <= get_time()).is_some() {
+            for session in receiver.sessions.lock().values().filter_map(Weak::upgrade) {
+                let mut window = session.window.lock();
+                window.expire_gaps(get_time(), &mut self.ready);
+                self.track_gaps(&session, &window);
             }
         }
     }
-}
 
-fn split_batch<'buffer>(
-    buffer: &'buffer [u8],
-    metadata: &RecvMeta,
-) -> impl Iterator<Item = &'buffer [u8]> + use<'buffer> {
-    buffer[..metadata.len].chunks(metadata.stride.max(1))
+    /// Moves the next ready datagrams to `buffer`, as far as they form one batch.
+    fn fill_buffer(&mut self, buffer: &mut [u8]) -> Option<RecvMeta> {
+        let mut batch = RecvMeta { len: 0, ..self.ready.front()?.0 };
+        while let Some((original, datagram)) = self.ready.front()
+            && (original.addr, original.dst_ip, original.ecn)
+                == (batch.addr, batch.dst_ip, batch.ecn)
+            && batch.len + datagram.len() <= buffer.len()
+            && let Some(offset) = extend_batch(&mut batch, datagram.len())
+        {
+            buffer[offset..batch.len].copy_from_slice(datagram);
+            self.ready.pop_front();
+        }
+        Some(batch)
+    }
 }
 
 impl SocketLayer for RepairingSocket {
@@ -121,35 +184,36 @@ impl SocketLayer for RepairingSocket {
         &self.socket
     }
 
-    /// Keeps the order of arrival, so that no repaired datagram is later than its block's length.
     fn poll_batches(
         &self,
         context: &mut Context,
         buffers: &mut [IoSliceMut<'_>],
         metadata: &mut [RecvMeta],
     ) -> Poll<io::Result<usize>> {
-        let mut ready_datagrams = self.ready_datagrams.lock();
-        let mut filled_count = 0;
-        if ready_datagrams.is_empty() {
-            let batch_count = ready!(self.socket.poll_recv(context, buffers, metadata))?;
-            let batches = buffers.iter().zip(&metadata[..batch_count]);
-            // The batches before the first frame stay in their buffers.
-            filled_count = (batches.clone())
-                .position(|(buffer, metadata)| split_batch(buffer, metadata).any(is_frame))
-                .unwrap_or(batch_count);
-            for (buffer, &metadata) in batches.skip(filled_count) {
-                for datagram in split_batch(buffer, &metadata) {
-                    let deliver = |datagram| ready_datagrams.push_back((metadata, datagram));
-                    self.receiver.unpack_datagram(metadata.addr, datagram, deliver);
+        let (mut state, mut filled_count) = (self.state.lock(), 0);
+        if state.ready.is_empty() {
+            let result = self.socket.poll_recv(context, buffers, metadata)?;
+            if let Poll::Ready(batch_count) = result {
+                for (buffer, batch) in buffers.iter_mut().zip(&mut metadata[..batch_count]) {
+                    state.unpack_batch(&self.receiver, buffer, batch);
                 }
+                filled_count = batch_count;
+            }
+            state.expire_gaps(&self.receiver);
+            if result.is_pending() && state.ready.is_empty() {
+                if let Some(deadline) = state.deadline {
+                    state.timer.as_mut().reset(deadline.into());
+                    if state.timer.as_mut().poll(context).is_ready() {
+                        context.waker().wake_by_ref();
+                    }
+                }
+                return Poll::Pending;
             }
         }
-        while filled_count < buffers.len()
-            && let Some((original, datagram)) = ready_datagrams.pop_front()
+        while let Some(batch) =
+            buffers.get_mut(filled_count).and_then(|item| state.fill_buffer(item))
         {
-            let len = datagram.len();
-            buffers[filled_count][..len].copy_from_slice(&datagram);
-            metadata[filled_count] = RecvMeta { len, stride: len, ..original };
+            metadata[filled_count] = batch;
             filled_count += 1;
         }
         Poll::Ready(Ok(filled_count))

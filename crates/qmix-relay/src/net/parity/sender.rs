@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
+use std::slice::Chunks;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,9 +13,11 @@ use quinn::{AsyncUdpSocket, Connection};
 use tokio::sync::Notify;
 
 use super::frame::{
-    Header, PREFIX_BYTES, TagKey, build_unnumbered_frame, count_shard_bytes, pad_shard, write_shard,
+    DATA_PREFIX_BYTES, FrameKind, Header, PARITY_PREFIX_BYTES, ParityPosition, TagKey, build_shard,
+    count_shard_bytes,
 };
-use super::{LossMonitor, MAX_BLOCK_BYTES, MAX_DATA_COUNT};
+use super::{LossMonitor, MAX_BLOCK_BYTES, MAX_DATA_COUNT, OVERHEAD_BYTES};
+use crate::net::get_time;
 use crate::net::udp::SocketLayer;
 use crate::runtime::byte_rate_limit::ByteRateLimit;
 
@@ -28,14 +31,16 @@ const STARTUP_DATA_COUNT: usize = 12;
 /// The bytes of UDP payload in one transmission.
 #[derive(Clone, Copy, Default)]
 pub struct SentBytes {
+    /// QUIC's datagrams, with their framing.
     pub quic_bytes: usize,
-    /// Parity frames, and the framing of QUIC's datagrams.
     pub parity_bytes: usize,
 }
 
 struct Block {
     destination: SocketAddr,
     deadline: Instant,
+    first_sequence: u32,
+    /// Each has its own length until the block ends.
     shards: Vec<Vec<u8>>,
     max_shard_bytes: usize,
     /// The number of its datagrams that count toward `STARTUP_BYTES`.
@@ -49,14 +54,6 @@ struct State {
     next_sequence: u32,
     startup_bytes: usize,
     open_block: Option<Block>,
-}
-
-impl State {
-    fn write_prefix(&mut self, header: Header, output: &mut Vec<u8>) {
-        let key = self.key.expect("a block opens only with a key");
-        key.write_prefix(Header { sequence: self.next_sequence, ..header }, output);
-        self.next_sequence = self.next_sequence.wrapping_add(1);
-    }
 }
 
 pub struct ParitySender {
@@ -96,15 +93,13 @@ impl ParitySender {
     }
 
     pub(super) fn start_numbering(&self, key: TagKey) {
-        // Handshake datagrams that were lost while the peer was down are not random loss.
-        self.monitor.clear_estimate(Instant::now());
         self.state.lock().key = Some(key);
     }
 
     async fn read_reports(&self, connection: &Connection) -> io::Result<Infallible> {
         loop {
             let report = borsh::from_slice(&connection.read_datagram().await?)?;
-            self.monitor.record_report(Instant::now(), report);
+            self.monitor.record_report(get_time(), report);
         }
     }
 
@@ -119,28 +114,29 @@ impl ParitySender {
 
     /// Returns the deadline of the block that stays open, if there is one.
     fn close_expired_block(&self) -> Option<Instant> {
-        let (mut state, now) = (self.state.lock(), Instant::now());
-        self.close_block_if(&mut state, now, |block| block.deadline <= now);
+        let (mut state, now) = (self.state.lock(), get_time());
+        self.close_block_if(&mut state, |block| block.deadline <= now);
         state.open_block.as_ref().map(|block| block.deadline)
     }
 
-    fn close_block_if(&self, state: &mut State, now: Instant, is_due: impl Fn(&Block) -> bool) {
-        let Some(block) = state.open_block.take_if(|block| is_due(block)) else { return };
-        let (data_count, frame_bytes) = (block.shards.len(), PREFIX_BYTES + block.max_shard_bytes);
+    fn close_block_if(&self, state: &mut State, is_due: impl Fn(&Block) -> bool) {
+        let Some(mut block) = state.open_block.take_if(|block| is_due(block)) else { return };
+        let data_count = block.shards.len();
+        let frame_bytes = PARITY_PREFIX_BYTES + block.max_shard_bytes;
         let parity_count = self.monitor.get_estimate().count_parity(data_count);
         let parity_count = parity_count.max(block.startup_count / STARTUP_DATA_COUNT);
         if parity_count == 0 || !self.budget.try_charge_bytes(parity_count * frame_bytes) {
             return;
         }
-        let shards = block.shards.iter().map(|shard| pad_shard(shard, block.max_shard_bytes));
-        let parity_shards = reed_solomon_simd::encode(data_count, parity_count, shards)
+        block.shards.iter_mut().for_each(|shard| shard.resize(block.max_shard_bytes, 0));
+        let parity_shards = reed_solomon_simd::encode(data_count, parity_count, &block.shards)
             .expect("the counts are above 0, and the shards have one even length");
         let (data_count, parity_count) = (data_count as u8, parity_count as u8);
+        let key = state.key.expect("a block opens only with a key");
         let mut frames = Vec::with_capacity(parity_shards.len() * frame_bytes);
         for (parity_index, shard) in (0..).zip(&parity_shards) {
-            let header = Header { sequence: 0, data_count, parity_count, parity_index };
-            state.write_prefix(header, &mut frames);
-            frames.extend_from_slice(shard);
+            let kind = FrameKind::Parity(ParityPosition { data_count, parity_count, parity_index });
+            key.write_frame(Header { kind, sequence: block.first_sequence }, shard, &mut frames);
         }
         for contents in frames.chunks(frame_bytes * self.socket.max_transmit_segments()) {
             let (destination, segment_size) = (block.destination, Some(frame_bytes));
@@ -149,18 +145,53 @@ impl ParitySender {
             // An error loses the frames, as a network may.
             let _ = self.socket.try_send(&transmit);
         }
-        self.monitor.record_sent(now, parity_shards.len(), true);
         (self.record_bytes)(SentBytes { quic_bytes: 0, parity_bytes: frames.len() });
     }
 
-    /// Sends `contents` in place of the datagrams of `transmit`.
-    fn send_frames(&self, transmit: &Transmit, contents: &[u8]) -> io::Result<()> {
-        let segment_size = transmit.segment_size.map(|size| PREFIX_BYTES + count_shard_bytes(size));
-        self.socket.try_send(&Transmit { contents, segment_size, ..*transmit })?;
-        let quic_bytes = transmit.contents.len();
-        (self.record_bytes)(SentBytes { quic_bytes, parity_bytes: contents.len() - quic_bytes });
+    /// Sends the datagrams of `transmit` in frames of `kind`, from `state.next_sequence` on.
+    fn send_frames(&self, state: &State, kind: FrameKind, transmit: &Transmit) -> io::Result<()> {
+        let (key, datagrams) = (state.key.unwrap_or_default(), split_datagrams(transmit));
+        let byte_count = transmit.contents.len() + datagrams.len() * usize::from(OVERHEAD_BYTES);
+        let mut frames = Vec::with_capacity(byte_count);
+        for (index, datagram) in (0..).zip(datagrams) {
+            let sequence = state.next_sequence.wrapping_add(index);
+            key.write_frame(Header { kind, sequence }, datagram, &mut frames);
+        }
+        let segment_size = transmit.segment_size.map(|size| DATA_PREFIX_BYTES + size);
+        self.send_datagrams(&Transmit { contents: &frames, segment_size, ..*transmit })
+    }
+
+    fn send_datagrams(&self, transmit: &Transmit) -> io::Result<()> {
+        self.socket.try_send(transmit)?;
+        (self.record_bytes)(SentBytes { quic_bytes: transmit.contents.len(), parity_bytes: 0 });
         Ok(())
     }
+
+    /// Adds the datagrams of `transmit`, which have been sent, to the open block or to a new one.
+    fn extend_block(&self, state: &mut State, now: Instant, transmit: &Transmit, is_startup: bool) {
+        let block = state.open_block.get_or_insert_with(|| {
+            self.block_opened.notify_one();
+            Block {
+                destination: transmit.destination,
+                deadline: now + BLOCK_DURATION,
+                first_sequence: state.next_sequence,
+                shards: Vec::new(),
+                max_shard_bytes: 0,
+                startup_count: 0,
+            }
+        });
+        for datagram in split_datagrams(transmit) {
+            let shard_bytes = count_shard_bytes(datagram.len());
+            block.shards.push(build_shard(datagram, shard_bytes));
+            block.max_shard_bytes = block.max_shard_bytes.max(shard_bytes);
+            block.startup_count += usize::from(is_startup);
+        }
+        state.startup_bytes += if is_startup { transmit.contents.len() } else { 0 };
+    }
+}
+
+fn split_datagrams<'batch>(transmit: &Transmit<'batch>) -> Chunks<'batch, u8> {
+    transmit.contents.chunks(transmit.segment_size.unwrap_or(usize::MAX))
 }
 
 impl SocketLayer for ParitySender {
@@ -168,58 +199,32 @@ impl SocketLayer for ParitySender {
         &self.socket
     }
 
+    /// After an error quinn repeats the transmission, so it takes no sequence numbers.
     fn send_batch(&self, transmit: &Transmit) -> io::Result<()> {
+        let (mut state, now) = (self.state.lock(), get_time());
         let datagram_bytes = transmit.segment_size.unwrap_or(transmit.contents.len());
         if transmit.segment_size.is_none() && datagram_bytes > self.monitor.get_mtu() {
-            // An MTU probe is sent as a frame, so the MTU that QUIC finds allows for the framing.
-            return self.send_frames(transmit, &build_unnumbered_frame(transmit.contents));
+            return self.send_frames(&state, FrameKind::Probe(Default::default()), transmit);
         }
-        let datagrams = transmit.contents.chunks(datagram_bytes);
-        let (datagram_count, shard_bytes) = (datagrams.len(), count_shard_bytes(datagram_bytes));
-        let (mut state, now) = (self.state.lock(), Instant::now());
-        self.close_block_if(&mut state, now, |block| {
+        if state.key.is_none() {
+            return self.send_datagrams(transmit);
+        }
+        let datagram_count = split_datagrams(transmit).len();
+        self.close_block_if(&mut state, |block| {
             let data_count = block.shards.len() + datagram_count;
-            data_count > MAX_DATA_COUNT
-                || data_count * block.max_shard_bytes.max(shard_bytes) > MAX_BLOCK_BYTES
+            let shard_bytes = block.max_shard_bytes.max(count_shard_bytes(datagram_bytes));
+            data_count > MAX_DATA_COUNT || data_count * shard_bytes > MAX_BLOCK_BYTES
         });
         let is_startup = datagram_count > 1 && state.startup_bytes < STARTUP_BYTES;
-        let is_numbered = state.open_block.is_some()
-            || state.key.is_some()
-                && (is_startup || self.monitor.needs_parity())
-                && self.budget.try_charge_bytes(0);
-        if is_numbered {
-            let first_sequence = state.next_sequence;
-            let mut frames = Vec::with_capacity(datagram_count * (PREFIX_BYTES + shard_bytes));
-            for datagram in datagrams {
-                state.write_prefix(Header::default(), &mut frames);
-                write_shard(datagram, &mut frames);
-            }
-            // After an error quinn repeats the transmission.
-            self.send_frames(transmit, &frames)
-                .inspect_err(|_| state.next_sequence = first_sequence)?;
-            let block = state.open_block.get_or_insert_with(|| {
-                self.block_opened.notify_one();
-                let (destination, deadline) = (transmit.destination, now + BLOCK_DURATION);
-                Block {
-                    destination,
-                    deadline,
-                    shards: Vec::new(),
-                    max_shard_bytes: 0,
-                    startup_count: 0,
-                }
-            });
-            let frames = frames.chunks(PREFIX_BYTES + shard_bytes);
-            block.shards.extend(frames.map(|frame| frame[PREFIX_BYTES..].to_vec()));
-            block.max_shard_bytes = block.max_shard_bytes.max(shard_bytes);
-            if is_startup {
-                block.startup_count += datagram_count;
-                state.startup_bytes += transmit.contents.len();
-            }
-        } else {
-            self.socket.try_send(transmit)?;
-            (self.record_bytes)(SentBytes { quic_bytes: transmit.contents.len(), parity_bytes: 0 });
+        let is_in_block = state.open_block.is_some()
+            || (is_startup || self.monitor.needs_parity()) && self.budget.try_charge_bytes(0);
+        let kind = if is_in_block { FrameKind::BlockData } else { FrameKind::Data };
+        self.send_frames(&state, kind, transmit)?;
+        if is_in_block {
+            self.extend_block(&mut state, now, transmit, is_startup);
         }
-        self.monitor.record_sent(now, datagram_count, is_numbered);
+        state.next_sequence = state.next_sequence.wrapping_add(datagram_count as u32);
+        self.monitor.record_sent(now, datagram_count);
         Ok(())
     }
 }

@@ -1,72 +1,36 @@
-use std::collections::{BTreeSet, VecDeque};
-use std::io::{self, IoSliceMut};
-use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::collections::BTreeSet;
+use std::io::IoSliceMut;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
-use parking_lot::Mutex;
 use quinn::AsyncUdpSocket;
 use quinn::udp::{RecvMeta, Transmit};
 use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
 use rand::seq::index::sample;
 use rand::{Rng, SeedableRng};
+use tokio::time::sleep;
 
-use super::frame::{Frame, Header, PREFIX_BYTES, TagKey};
+use super::frame::{DATA_PREFIX_BYTES, Frame, FrameKind, Header, ParityPosition, TagKey};
+use super::gaps::{MAX_GAP_COUNT, MAX_TIMEOUT, MIN_TIMEOUT};
 use super::loss::{LossEstimate, LossReport};
 use super::receiver::Session;
-use super::window::{MAX_FRAME_COUNT, MAX_STORED_BYTES, Window};
+use super::repair::{BlockStore, MAX_STORED_BYTES};
+use super::window::MAX_WAITING_BYTES;
 use super::{LossMonitor, MAX_DATA_COUNT, MAX_PARITY_COUNT, ParityReceiver, ParitySender};
-use crate::net::udp::{MAX_PAYLOAD_BYTES, SocketLayer, bind_socket, build_layered_socket};
+use crate::net::get_time;
+use crate::net::memory_socket::{ADDRESS, MemorySocket, Wire};
+use crate::net::udp::{MAX_PAYLOAD_BYTES, SocketLayer};
 use crate::runtime::byte_rate_limit::ByteRateLimit;
 
-const ADDRESS: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0));
 const KEY: TagKey = TagKey([1; 32]);
 const MTU: usize = 1401;
 
-/// Queues datagrams in memory. `unused_socket` supplies only the socket's properties.
-struct MemorySocket {
-    unused_socket: Arc<dyn AsyncUdpSocket>,
-    datagrams: Mutex<VecDeque<Vec<u8>>>,
-}
-
-impl SocketLayer for MemorySocket {
-    fn get_inner_socket(&self) -> &Arc<dyn AsyncUdpSocket> {
-        &self.unused_socket
-    }
-
-    fn send_batch(&self, transmit: &Transmit) -> io::Result<()> {
-        let datagrams = transmit.contents.chunks(transmit.segment_size.unwrap_or(usize::MAX));
-        self.datagrams.lock().extend(datagrams.map(<[u8]>::to_vec));
-        Ok(())
-    }
-
-    /// Coalesces up to 16 datagrams of equal length per buffer, as a kernel does.
-    fn poll_batches(
-        &self,
-        _: &mut Context,
-        buffers: &mut [IoSliceMut<'_>],
-        metadata: &mut [RecvMeta],
-    ) -> Poll<io::Result<usize>> {
-        let (mut datagrams, mut batch_count) = (self.datagrams.lock(), 0);
-        while let Some(stride) = datagrams.front().map(Vec::len)
-            && batch_count < buffers.len()
-        {
-            let count = datagrams.iter().take(16).take_while(|item| item.len() == stride).count();
-            let batch = Vec::from_iter(datagrams.drain(..count).flatten());
-            buffers[batch_count][..batch.len()].copy_from_slice(&batch);
-            metadata[batch_count] =
-                RecvMeta { addr: ADDRESS, len: batch.len(), stride, ..Default::default() };
-            batch_count += 1;
-        }
-        if batch_count == 0 { Poll::Pending } else { Poll::Ready(Ok(batch_count)) }
-    }
-}
-
 /// Both ends of a connection's sockets.
 struct Link {
-    wire: Arc<MemorySocket>,
+    wire: Arc<Wire>,
     monitor: Arc<LossMonitor>,
     sender: ParitySender,
     receiving_socket: Arc<dyn AsyncUdpSocket>,
@@ -76,9 +40,8 @@ struct Link {
 
 impl Link {
     fn new(parity_rate: f64) -> Self {
-        let unused_socket = bind_socket(ADDRESS).unwrap();
-        let wire = Arc::new(MemorySocket { unused_socket, datagrams: Mutex::default() });
-        let (socket, monitor) = (build_layered_socket(wire.clone()), Arc::<LossMonitor>::default());
+        let (wire, monitor) = <(Arc<Wire>, Arc<LossMonitor>)>::default();
+        let socket = Arc::new(MemorySocket { incoming: wire.clone(), outgoing: wire.clone() });
         monitor.set_mtu(MTU as u16);
         let budget = ByteRateLimit::new(parity_rate, Duration::from_secs(5)).into();
         let sender = ParitySender::new(socket.clone(), monitor.clone(), budget, |_| ());
@@ -91,8 +54,8 @@ impl Link {
 
     /// Returns a link whose estimate is a loss of 1%.
     fn new_lossy(parity_rate: f64) -> Self {
-        let (link, now) = (Self::new(parity_rate), Instant::now());
-        link.monitor.record_sent(now, 1_000_000, true);
+        let (link, now) = (Self::new(parity_rate), get_time());
+        link.monitor.record_sent(now, 1_000_000);
         let report = LossReport { lost_count: 10_000, burst_count: 10_000, repaired_bytes: 0 };
         link.monitor.record_report(now, report);
         link
@@ -116,7 +79,7 @@ impl Link {
 
     /// Ends the open block, and returns all that was sent.
     async fn take_sent(&self) -> Vec<Vec<u8>> {
-        tokio::time::sleep(Duration::from_millis(21)).await;
+        sleep(Duration::from_millis(21)).await;
         self.sender.close_expired_blocks().now_or_never();
         self.wire.datagrams.lock().drain(..).collect()
     }
@@ -137,40 +100,106 @@ impl Link {
         }
         received
     }
+
+    /// Returns what QUIC receives if `datagrams` arrive, and no other one follows.
+    async fn receive_all(&self, datagrams: impl IntoIterator<Item = Vec<u8>>) -> Vec<Vec<u8>> {
+        let received = self.receive_datagrams(datagrams);
+        sleep(MAX_TIMEOUT).await;
+        [received, self.receive_datagrams([])].concat()
+    }
+
+    fn get_report(&self) -> LossReport {
+        self.session.window.lock().gaps.report
+    }
+
+    /// Returns a link that has used the parity of a new connection.
+    async fn new_clean() -> Self {
+        let mut link = Self::new(1e9);
+        link.send_batches(250);
+        link.receive_datagrams(link.take_sent().await);
+        link
+    }
 }
 
 fn is_parity(datagram: &[u8]) -> bool {
-    Frame::parse(datagram).is_some_and(|frame| frame.header.data_count > 0)
+    Frame::parse(datagram).is_some_and(|frame| matches!(frame.header.kind, FrameKind::Parity(_)))
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn clean_link_has_under_5_percent_of_parity_in_its_first_7_mb_and_then_none() {
     let mut link = Link::new(1e9);
     let quiet_datagrams = Vec::from_iter((0..100).flat_map(|_| link.send_batch(50, None)));
-    assert_eq!(link.take_sent().await, quiet_datagrams);
+    let sent = link.take_sent().await;
+    assert_eq!(sent.concat().len(), 100 * (DATA_PREFIX_BYTES + 50));
+    assert_eq!(link.receive_datagrams(sent), quiet_datagrams);
     let quic_bytes = link.send_batches(550).concat().len() as f64;
-    let ratio = link.take_sent().await.concat().len() as f64 / quic_bytes;
+    let sent = link.take_sent().await;
+    let ratio = sent.concat().len() as f64 / quic_bytes;
+    link.receive_datagrams(sent);
     assert!((1.02..1.05).contains(&ratio), "{ratio}");
     let datagrams = [link.send_batches(30), link.send_batch(50, None)].concat();
     let sent = link.take_sent().await;
-    assert_eq!(sent, datagrams);
+    assert_eq!(sent.concat().len(), datagrams.concat().len() + 301 * DATA_PREFIX_BYTES);
     assert_eq!(link.receive_datagrams(sent), datagrams);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
+async fn late_frames_reach_quic_in_order_and_are_no_loss() {
+    for mut link in [Link::new_clean().await, Link::new_lossy(1e9)] {
+        let datagrams = link.send_batches(100);
+        let mut sent = link.take_sent().await;
+        sent.shuffle(&mut link.rng);
+        let mut unique_datagrams = BTreeSet::new();
+        let mut received = link.receive_all(sent).await;
+        // QUIC also gets the original of a repaired datagram.
+        received.retain(|datagram| unique_datagrams.insert(datagram.clone()));
+        assert!(received == datagrams);
+        assert_eq!(link.get_report(), LossReport::default());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn gap_delays_later_frames_and_probes_for_a_timeout_that_follows_the_reordering() {
+    let mut link = Link::new_clean().await;
+    let mut measure_timeout = async |lateness: Duration| {
+        let datagrams = [link.send_batch(3 * MTU, Some(MTU)), link.send_batch(2 * MTU, None)];
+        let (mut sent, start) = (link.take_sent().await, get_time());
+        let late_frame = sent.remove(0);
+        let mut received = link.receive_datagrams(sent);
+        while received.is_empty() {
+            sleep(Duration::from_millis(1)).await;
+            received = link.receive_datagrams([]);
+        }
+        let timeout = get_time() - start;
+        assert!(received == datagrams.concat()[1..]);
+        sleep(lateness.saturating_sub(timeout)).await;
+        let late_frames = (!lateness.is_zero()).then_some(late_frame);
+        assert_eq!(link.receive_datagrams(late_frames.clone()).len(), late_frames.iter().len());
+        timeout
+    };
+    assert_eq!(measure_timeout(Duration::ZERO).await, MIN_TIMEOUT);
+    assert_eq!(measure_timeout(Duration::from_millis(60)).await, MIN_TIMEOUT);
+    assert_eq!(measure_timeout(Duration::from_secs(9)).await, Duration::from_millis(90));
+    assert_eq!(measure_timeout(Duration::ZERO).await, MAX_TIMEOUT);
+    sleep(Duration::from_secs(600)).await;
+    assert_eq!(measure_timeout(Duration::ZERO).await, MIN_TIMEOUT);
+    assert_eq!(link.get_report(), LossReport { lost_count: 3, burst_count: 3, repaired_bytes: 0 });
+}
+
+#[tokio::test(start_paused = true)]
 async fn new_connection_repairs_2_percent_loss_without_a_report() {
     let mut link = Link::new(1e9);
     let datagrams = link.send_batches(200);
     let mut sent = link.take_sent().await;
     assert!(sent.iter().filter(|frame| is_parity(frame)).count() >= datagrams.len() * 8 / 100);
     sent.retain(|_| !link.rng.random_bool(0.02));
-    let received = BTreeSet::from_iter(link.receive_datagrams(sent));
+    let received = BTreeSet::from_iter(link.receive_all(sent).await);
     assert_eq!(datagrams.iter().filter(|&datagram| !received.contains(datagram)).count(), 0);
-    assert!(link.session.window.lock().report.lost_count > 30);
+    assert!(link.get_report().lost_count > 30);
 }
 
-#[tokio::test]
-async fn any_loss_up_to_the_parity_count_is_repaired_within_128_datagrams_and_reported() {
+#[tokio::test(start_paused = true)]
+async fn any_loss_up_to_the_parity_count_is_repaired_in_order_and_reported() {
     let mut link = Link::new_lossy(1e12);
     let datagrams = link.send_batches(105);
     let sent = link.take_sent().await;
@@ -183,18 +212,15 @@ async fn any_loss_up_to_the_parity_count_is_repaired_within_128_datagrams_and_re
     }
     let data_frame_count = delivered_frames.iter().filter(|frame| !is_parity(frame)).count();
     assert!(data_frame_count < datagrams.len() - 40, "{data_frame_count}");
-    let received = link.receive_datagrams(delivered_frames);
-    assert_eq!(received.len(), datagrams.len());
-    for (index, datagram) in datagrams.iter().enumerate() {
-        assert!(received.iter().position(|item| item == datagram).unwrap() < index + 128);
-    }
-    let report = link.session.window.lock().report;
+    assert!(link.receive_datagrams(delivered_frames) == datagrams);
+    assert!(link.receive_all([]).await.is_empty());
+    let report = link.get_report();
     let repaired_count = (datagrams.len() - data_frame_count) as u64;
-    assert!(report.lost_count >= repaired_count && report.burst_count > 40, "{report:?}");
+    assert!(report.lost_count == repaired_count as i64 && report.burst_count > 40, "{report:?}");
     assert!((repaired_count * 1000..=repaired_count * MTU as u64).contains(&report.repaired_bytes));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn no_frame_is_longer_than_the_probe_that_found_the_mtu() {
     let mut link = Link::new_lossy(1e9);
     link.monitor.set_mtu(1200);
@@ -227,10 +253,11 @@ fn parity_follows_the_loss_and_the_burst_length() {
 #[test]
 fn parity_starts_with_a_loss_and_ends_after_it_or_with_congestion() {
     let (monitor, start) = (LossMonitor::default(), Instant::now());
-    let send_at = |seconds, has_loss| {
+    let send_at = |seconds, has_loss: bool| {
         let now = start + Duration::from_secs(seconds);
-        monitor.record_sent(now, 10, false);
-        monitor.record_detected_loss(now, if has_loss { 100 } else { 0 });
+        monitor.record_sent(now, 10);
+        let (lost_count, burst_count) = (i64::from(has_loss), 1);
+        monitor.record_report(now, LossReport { lost_count, burst_count, repaired_bytes: 0 });
         monitor.get_estimate().count_parity(1)
     };
     assert_eq!(send_at(0, false), 0);
@@ -246,7 +273,7 @@ fn parity_starts_with_a_loss_and_ends_after_it_or_with_congestion() {
 fn congestion_discards_its_own_losses_and_keeps_one_for_each_confirmed_burst() {
     let (monitor, now) = (LossMonitor::default(), Instant::now());
     let record_losses = |lost_count, burst_count| {
-        monitor.record_sent(now, 10_000, true);
+        monitor.record_sent(now, 10_000);
         monitor.record_report(now, LossReport { lost_count, burst_count, repaired_bytes: 0 });
         monitor.get_estimate().count_parity(MAX_DATA_COUNT)
     };
@@ -257,11 +284,11 @@ fn congestion_discards_its_own_losses_and_keeps_one_for_each_confirmed_burst() {
     assert_eq!(record_losses(3000, 100), 6);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn false_reports_cannot_raise_parity_beyond_the_budget() {
-    let (mut link, start) = (Link::new(10e3), Instant::now());
-    let report = LossReport { lost_count: u64::MAX, burst_count: 1 << 40, repaired_bytes: 0 };
-    link.monitor.record_report(Instant::now(), report);
+    let (mut link, start) = (Link::new(10e3), tokio::time::Instant::now());
+    let report = LossReport { lost_count: i64::MAX, burst_count: 1 << 40, repaired_bytes: 0 };
+    link.monitor.record_report(get_time(), report);
     let datagrams = link.send_batches(200);
     let sent = link.take_sent().await;
     let parity_bytes: usize = sent.iter().filter(|frame| is_parity(frame)).map(Vec::len).sum();
@@ -271,7 +298,7 @@ async fn false_reports_cannot_raise_parity_beyond_the_budget() {
     assert_eq!(link.receive_datagrams(sent), datagrams);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn forged_frames_cost_at_most_the_repair_of_one_block() {
     let mut link = Link::new_lossy(1e9);
     for is_body_forged in [true, false] {
@@ -279,22 +306,23 @@ async fn forged_frames_cost_at_most_the_repair_of_one_block() {
         let mut sent = link.take_sent().await.split_off(1);
         // An observer can reuse an authentic header. Without the key, any other one is invalid.
         let mut forgery = sent[0].clone();
-        forgery[if is_body_forged { PREFIX_BYTES + 9 } else { 3 }] ^= 1;
+        forgery[if is_body_forged { DATA_PREFIX_BYTES + 9 } else { 3 }] ^= 1;
         sent.insert(0, forgery);
-        let received = link.receive_datagrams(sent);
-        assert_eq!(received[1..3], datagrams[1..]);
+        let received = link.receive_all(sent).await;
+        assert_eq!(received[received.len() - 2..], datagrams[1..]);
         assert_eq!(received.contains(&datagrams[0]), !is_body_forged);
     }
-    assert_eq!(link.session.window.lock().report.lost_count, 2);
+    assert_eq!(link.get_report().lost_count, 2);
 }
 
 #[test]
 fn decoding_time_of_one_peer_is_bounded() {
     for (data_rate, blocks_per_second) in [(0.0, 125.0), (32e6, 375.0)] {
-        let (start, mut window) = (Instant::now(), Window::new(data_rate));
+        let (start, mut blocks) = (Instant::now(), BlockStore::new(data_rate));
         let repair_datagram = |sequence| {
-            let header = Header { sequence, data_count: 1, parity_count: 1, parity_index: 0 };
-            window.insert_frame(header, vec![2, 0, 7, 7].into()).len()
+            let position = ParityPosition { data_count: 1, parity_count: 1, parity_index: 0 };
+            blocks.insert_parity(sequence, position, &[2, 0, 7, 7]);
+            blocks.repair_block(sequence).map_or(0, |datagrams| datagrams.len())
         };
         let repaired_count: usize = (1..6000).step_by(2).map(repair_datagram).sum();
         let expected_seconds = 1.6..=2.0 + start.elapsed().as_secs_f64();
@@ -304,8 +332,8 @@ fn decoding_time_of_one_peer_is_bounded() {
 }
 
 /// A peer has the key, so most of these frames have a valid tag.
-#[tokio::test]
-async fn fuzzed_frames_cause_no_panic_use_bounded_memory_and_delay_no_datagram() {
+#[tokio::test(start_paused = true)]
+async fn fuzzed_frames_cause_no_panic_use_bounded_memory_and_delay_no_plain_datagram() {
     let (link, mut rng) = (Link::new(1e9), StdRng::seed_from_u64(1));
     let mut sequence = 0u32;
     let mut generate_frame = |rng: &mut StdRng| {
@@ -317,11 +345,17 @@ async fn fuzzed_frames_cause_no_panic_use_bounded_memory_and_delay_no_datagram()
         };
         let [data_count, parity_count, parity_index] = [(); 3].map(|()| draw_count());
         let sequence = sequence.wrapping_sub(draw_count().saturating_sub(2).into());
+        let kind = match rng.random_range(0..8) {
+            0 => FrameKind::Data,
+            1 => FrameKind::Probe(Default::default()),
+            2..5 => FrameKind::BlockData,
+            _ => FrameKind::Parity(ParityPosition { data_count, parity_count, parity_index }),
+        };
+        let body_bytes = [0, 1, 7, 8, 8, 8, 8, 64, 4000][rng.random_range(0..9)];
+        let mut body = Vec::from_iter((0..body_bytes.min(64)).map(|_| rng.random_range(0..3)));
+        body.resize(body_bytes, 0);
         let mut frame = Vec::new();
-        KEY.write_prefix(Header { sequence, data_count, parity_count, parity_index }, &mut frame);
-        let shard_bytes = [0, 1, 7, 8, 8, 8, 8, 64, 4000][rng.random_range(0..9)];
-        frame.extend((0..shard_bytes.min(64)).map(|_| rng.random_range(0..3)));
-        frame.resize(PREFIX_BYTES + shard_bytes, 0);
+        KEY.write_frame(Header { kind, sequence }, &body, &mut frame);
         if rng.random_ratio(1, 10) {
             frame.truncate(rng.random_range(0..=frame.len()));
         }
@@ -329,17 +363,20 @@ async fn fuzzed_frames_cause_no_panic_use_bounded_memory_and_delay_no_datagram()
     };
     for round in 0..200 {
         let mut frames = Vec::from_iter((0..200).map(|_| generate_frame(&mut rng)));
-        if round % 20 == 0 {
+        if round % 20 < 2 {
             (frames.iter_mut().zip(0..)).for_each(|(frame, index)| frame.resize(60_000 + index, 0));
         }
         frames.push(vec![0x40; 99]);
-        assert_eq!(link.receive_datagrams(frames).last().unwrap(), &[0x40; 99]);
+        assert!(link.receive_datagrams(frames).contains(&vec![0x40; 99]));
         let window = link.session.window.lock();
-        assert!(window.shards.len() <= MAX_FRAME_COUNT);
-        assert!(
-            window.shards.iter().flatten().map(|shard| shard.len()).sum::<usize>()
-                <= MAX_STORED_BYTES
-        );
+        let parity_shards = window.blocks.parity_shards.values().map(|(_, shard)| shard);
+        let stored = window.blocks.datagrams.values().chain(parity_shards);
+        assert!(stored.map(|body| body.len()).sum::<usize>() <= MAX_STORED_BYTES);
+        let waiting_lengths = window.waiting.values().map(|(_, datagram)| datagram.len());
+        assert!(waiting_lengths.sum::<usize>() <= MAX_WAITING_BYTES);
+        assert!(window.gaps.count_entries() <= 3 * MAX_GAP_COUNT);
     }
-    assert!(link.session.window.lock().report.repaired_bytes > 0, "no frame reached the decoder");
+    link.receive_all([]).await;
+    assert!(link.session.window.lock().waiting.is_empty());
+    assert!(link.get_report().repaired_bytes > 0, "no frame reached the decoder");
 }

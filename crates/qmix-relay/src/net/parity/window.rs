@@ -1,120 +1,139 @@
-//! The latest frames of one connection, from which its lost datagrams are repaired.
+//! Puts the datagrams of one connection in order, together with those that parity repairs.
+//!
+//! quinn drops a datagram that is over 128 packet numbers late, and its peer takes one that is only a
+//! few late for lost. So the datagrams behind a gap wait here until it is filled or has expired.
 
-use std::collections::VecDeque;
-use std::time::Duration;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Instant;
 
 use bytes::Bytes;
+use quinn::udp::RecvMeta;
 
-use super::frame::{Header, extract_datagram, pad_shard};
-use super::loss::LossReport;
-use super::{MAX_BLOCK_BYTES, MAX_DATA_COUNT, MAX_PARITY_COUNT};
-use crate::runtime::byte_rate_limit::ByteRateLimit;
+use super::FRAME_MEMORY_BYTES;
+use super::frame::{Frame, FrameKind, Header};
+use super::gaps::GapTracker;
+use super::repair::BlockStore;
 
-pub const MAX_FRAME_COUNT: usize = 2 * (MAX_DATA_COUNT + MAX_PARITY_COUNT);
-pub const MAX_STORED_BYTES: usize = 2 * MAX_BLOCK_BYTES;
-/// All peers share the thread that decodes, so each has a limit on its bytes of blocks per second.
-/// The lowest limit is a few percent of a core.
-const MIN_DECODE_RATE: f64 = 32e6;
-/// With the setup, a full block of 1,500-byte datagrams costs this multiple of its data.
-const DECODE_COST_FACTOR: f64 = 3.0;
-/// The decoder's setup costs as much as a block of this size.
-const DECODE_SETUP_BYTES: usize = 256 << 10;
-const DECODE_BURST: Duration = Duration::from_secs(2);
+/// Beyond this, gaps expire early. It covers 65 ms at 1 Gbit/s.
+pub const MAX_WAITING_BYTES: usize = 9 << 20;
+
+/// The datagrams that QUIC gets next, each with the metadata of the batch in which it came.
+pub type ReadyQueue = VecDeque<(RecvMeta, Bytes)>;
+
+/// The order of the datagrams that wait.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub struct Position {
+    sequence: u64,
+    is_numbered: bool,
+    /// Keeps both of two frames with one header, since either body may be forged.
+    insertion_index: u64,
+}
 
 pub struct Window {
-    first_sequence: u32,
-    /// The shard of each frame from `first_sequence` to the latest one, unless it is missing.
-    pub shards: VecDeque<Option<Bytes>>,
-    stored_bytes: usize,
-    decode_limit: ByteRateLimit,
-    pub report: LossReport,
+    /// All earlier frames have been passed on or are lost.
+    next_sequence: u64,
+    pub waiting: BTreeMap<Position, (RecvMeta, Bytes)>,
+    waiting_bytes: usize,
+    insertion_count: u64,
+    pub gaps: GapTracker,
+    pub blocks: BlockStore,
 }
 
 impl Window {
     /// Every block can be repaired while the peer sends up to `data_rate` bytes per second.
-    pub fn new(data_rate: f64) -> Self {
-        let decode_rate = MIN_DECODE_RATE.max(DECODE_COST_FACTOR * data_rate);
+    pub fn new(now: Instant, data_rate: f64) -> Self {
         Self {
-            first_sequence: 0,
-            shards: VecDeque::new(),
-            stored_bytes: 0,
-            decode_limit: ByteRateLimit::new(decode_rate, DECODE_BURST),
-            report: LossReport::default(),
+            next_sequence: 0,
+            waiting: BTreeMap::new(),
+            waiting_bytes: 0,
+            insertion_count: 0,
+            gaps: GapTracker::new(now),
+            blocks: BlockStore::new(data_rate),
         }
     }
 
-    /// Stores a frame whose header is authentic, and returns the datagrams that it repairs.
-    pub fn insert_frame(&mut self, header: Header, shard: Bytes) -> Vec<Bytes> {
-        let Some(index) = self.extend_to(header.sequence) else { return Vec::new() };
-        let shard_bytes = shard.len();
-        self.store_shard(index, shard);
-        let datagrams = self.repair_block(header, index, shard_bytes).unwrap_or_default();
-        while self.shards.len() > MAX_FRAME_COUNT || self.stored_bytes > MAX_STORED_BYTES {
-            self.stored_bytes -= self.shards.pop_front().flatten().map_or(0, |shard| shard.len());
-            self.first_sequence = self.first_sequence.wrapping_add(1);
-        }
-        datagrams
-    }
-
-    /// Returns the index for the frame `sequence`, unless it is a duplicate or too old.
-    fn extend_to(&mut self, sequence: u32) -> Option<usize> {
-        let index = usize::try_from(sequence.wrapping_sub(self.first_sequence) as i32).ok()?;
-        let Some(gap_length) = index.checked_sub(self.shards.len()) else {
-            return self.shards[index].is_none().then_some(index);
+    /// Handles a frame whose header is authentic. Returns whether its body is a datagram that is next
+    /// in order, which the caller then passes on before it calls [`Self::release_datagrams`].
+    pub fn insert_frame(&mut self, now: Instant, metadata: RecvMeta, frame: &Frame) -> bool {
+        let Header { kind, sequence } = frame.header;
+        let offset = sequence.wrapping_sub(self.next_sequence as u32) as i32;
+        let Some(sequence) = self.next_sequence.checked_add_signed(offset.into()) else {
+            return false;
         };
-        self.report.lost_count = self.report.lost_count.saturating_add(gap_length as u64);
-        self.report.burst_count += u64::from(gap_length > 0);
-        if gap_length > MAX_FRAME_COUNT {
-            (self.first_sequence, self.shards, self.stored_bytes) = (sequence, [None].into(), 0);
-        } else {
-            self.shards.resize(index + 1, None);
+        let is_numbered = !matches!(kind, FrameKind::Probe(_));
+        match kind {
+            FrameKind::Parity(position) => {
+                let end = sequence + u64::from(position.data_count);
+                self.gaps.extend_to(now, end);
+                if end > self.next_sequence {
+                    self.blocks.insert_parity(sequence, position, frame.body);
+                    self.repair_block(metadata, sequence);
+                }
+                return false;
+            }
+            FrameKind::Probe(_) => self.gaps.extend_to(now, sequence),
+            FrameKind::Data | FrameKind::BlockData => self.gaps.record_arrival(now, sequence),
         }
-        Some(self.shards.len() - 1)
+        let (is_due, is_in_block) = (offset <= 0, matches!(kind, FrameKind::BlockData));
+        self.next_sequence += u64::from(is_numbered && offset == 0);
+        if is_in_block || !is_due {
+            let datagram = Bytes::copy_from_slice(frame.body);
+            if !is_due {
+                self.hold_datagram(sequence, is_numbered, metadata, datagram.clone());
+            }
+            if is_in_block {
+                self.blocks.insert_datagram(sequence, datagram);
+                self.repair_block(metadata, sequence);
+            }
+        }
+        is_due
     }
 
-    fn store_shard(&mut self, index: usize, shard: Bytes) {
-        self.stored_bytes += shard.len();
-        self.shards[index] = Some(shard);
+    fn hold_datagram(&mut self, sequence: u64, is_numbered: bool, metadata: RecvMeta, body: Bytes) {
+        self.waiting_bytes += FRAME_MEMORY_BYTES + body.len();
+        self.insertion_count += 1;
+        let position = Position { sequence, is_numbered, insertion_index: self.insertion_count };
+        self.waiting.insert(position, (metadata, body));
     }
 
-    /// Decodes the block of the parity frame at `index`, if it lacks data and has enough frames.
-    fn repair_block(
-        &mut self,
-        header: Header,
-        index: usize,
-        shard_bytes: usize,
-    ) -> Option<Vec<Bytes>> {
-        let [data_count, parity_count, parity_index] =
-            [header.data_count, header.parity_count, header.parity_index].map(usize::from);
-        if !(1..=MAX_DATA_COUNT).contains(&data_count)
-            || !(parity_index + 1..=MAX_PARITY_COUNT).contains(&parity_count)
-            || data_count * shard_bytes > MAX_BLOCK_BYTES
-        {
-            return None;
+    fn repair_block(&mut self, metadata: RecvMeta, sequence: u64) {
+        for (sequence, datagram) in self.blocks.repair_block(sequence).unwrap_or_default() {
+            // QUIC retransmits the others.
+            if sequence >= self.next_sequence {
+                self.gaps.record_repair(sequence, datagram.len());
+                self.hold_datagram(sequence, true, metadata, datagram);
+            }
         }
-        let data_start = index.checked_sub(data_count + parity_index)?;
-        let parity_start = data_start + data_count;
-        let list_shards = |range| {
-            let shards = self.shards.range(range).enumerate();
-            shards.filter_map(|(index, shard)| Some((index, shard.as_ref()?)))
-        };
-        let (data, parity) =
-            (list_shards(data_start..parity_start), list_shards(parity_start..index + 1));
-        let missing_count = data_count - data.clone().count();
-        if !(1..=parity.clone().count()).contains(&missing_count) {
-            return None;
+        self.blocks.prune_frames(self.next_sequence);
+    }
+
+    /// Moves the datagrams that no gap precedes to `output`.
+    pub fn release_datagrams(&mut self, output: &mut ReadyQueue) {
+        loop {
+            while let Some(entry) = self.waiting.first_entry()
+                && entry.key().sequence <= self.next_sequence
+            {
+                let (Position { sequence, is_numbered, .. }, datagram) = entry.remove_entry();
+                self.next_sequence += u64::from(is_numbered && sequence == self.next_sequence);
+                self.waiting_bytes -= FRAME_MEMORY_BYTES + datagram.1.len();
+                output.push_back(datagram);
+            }
+            if self.waiting_bytes <= MAX_WAITING_BYTES && !self.gaps.is_full() {
+                return;
+            }
+            self.expire_gap();
         }
-        let cost_bytes = DECODE_SETUP_BYTES + (data_count + parity_count) * shard_bytes;
-        self.decode_limit.try_charge_bytes(cost_bytes).then_some(())?;
-        let data = data.map(|(index, shard)| (index, pad_shard(shard, shard_bytes)));
-        let restored = reed_solomon_simd::decode(data_count, parity_count, data, parity).ok()?;
-        let mut datagrams = Vec::new();
-        for (data_index, shard) in restored {
-            let shard = Bytes::from(shard);
-            datagrams.extend(extract_datagram(&shard));
-            self.store_shard(data_start + data_index, shard);
+    }
+
+    /// Moves the datagrams that wait only for gaps with a past deadline to `output`.
+    pub fn expire_gaps(&mut self, now: Instant, output: &mut ReadyQueue) {
+        while self.gaps.get_deadline().is_some_and(|deadline| deadline <= now) {
+            self.expire_gap();
         }
-        self.report.repaired_bytes += datagrams.iter().map(Bytes::len).sum::<usize>() as u64;
-        Some(datagrams)
+        self.release_datagrams(output);
+    }
+
+    fn expire_gap(&mut self) {
+        self.next_sequence = self.next_sequence.max(self.gaps.expire_gap());
     }
 }
