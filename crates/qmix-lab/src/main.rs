@@ -1,5 +1,7 @@
 //! The `qmix-lab` command line.
 
+mod sync_interposer;
+
 use std::fs::File;
 use std::path::PathBuf;
 use std::process::ExitCode;

@@ -120,6 +120,27 @@ fn deadline_is_waived_only_with_more_than_f_faults() {
     assert_eq!(check_fault("[0, 1, 2]", 40), [ViolationKind::Late]);
 }
 
+#[test]
+fn slow_members_can_keep_the_deadline() {
+    let history = HISTORY.replace("\"time\":12,", "\"time\":60,");
+    let check_fault = |fault: &str, keeps_deadline: bool| {
+        let suffix = format!(
+            "[[faults]]\nat_seconds = 4\ncascade = 0\ngroup = 1\nmembers = [0, 1, 2]\n{fault}\n\
+             [expectations]\nslow_members_keep_deadline = {keeps_deadline}"
+        );
+        list_kinds(&check_history(&suffix, &history))
+    };
+    for fault in [
+        "kind = 'slow_processor'\ncpu_percent = 40",
+        "kind = 'slow_disk'\nsync_ms = 200",
+        "kind = 'slow_downlink'\nbandwidth_mbit = 50",
+    ] {
+        assert_eq!(check_fault(fault, false), [], "{fault}");
+        assert_eq!(check_fault(fault, true), [ViolationKind::Late], "{fault}");
+    }
+    assert_eq!(check_fault("kind = 'pause'", true), []);
+}
+
 /// Checks a history in which group 1 has batch 4 from 6 s to `retirement_time`, and tip 0 is late.
 /// Two of its members have a fault of `kind` until `end_seconds`, and two others tamper from 9 s.
 fn check_moving_faults(kind: &str, end_seconds: u32, retirement_time: f64) -> Vec<ViolationKind> {

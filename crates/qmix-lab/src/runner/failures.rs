@@ -71,6 +71,8 @@ pub fn build_faults(machines: &[FailedMachine]) -> impl Iterator<Item = Fault> {
         machine.relays.iter().filter_map(|relay| {
             Some(Fault {
                 bandwidth_mbit: None,
+                cpu_percent: None,
+                sync_ms: None,
                 at_seconds: machine.at_seconds?,
                 duration_seconds: None,
                 cascade: Scope::Indexes(vec![relay.cascade]),

@@ -21,6 +21,7 @@ mod outsiders;
 mod progress;
 pub mod record;
 pub mod relay;
+pub mod slow_disk;
 mod supervisor;
 pub mod table;
 mod usage;

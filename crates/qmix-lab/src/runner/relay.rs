@@ -24,6 +24,7 @@ use qmix_relay::{Environment, RelayHandle, gateway};
 use serde::{Deserialize, Serialize};
 
 use super::clock::get_monotonic_seconds;
+use super::slow_disk::SLOW_DISK;
 use crate::byzantine::{Controller, Plan};
 use crate::scenario::FaultKind;
 
@@ -32,8 +33,19 @@ const PARTITION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Control {
-    StartFault { fault: usize, kind: FaultKind, plan: Plan, bandwidth_mbit: Option<NonZeroU32> },
-    StopFault { fault: usize },
+    StartFault {
+        fault: usize,
+        kind: FaultKind,
+        plan: Plan,
+        bandwidth_mbit: Option<NonZeroU32>,
+    },
+    StopFault {
+        fault: usize,
+    },
+    /// The time that each sync takes, or 0 for its real time.
+    SetSyncTime {
+        sync_ms: u32,
+    },
 }
 
 /// Counts are increments since the previous notice.
@@ -129,6 +141,7 @@ impl LabHooks {
     fn get_action_count(&self, kind: FaultKind) -> u64 {
         match self.get_switch(kind) {
             Some(switch) => switch.blocked_count.load(Ordering::Relaxed),
+            None if kind == FaultKind::SlowDisk => SLOW_DISK.get_delayed_count(),
             None => self.byzantine.get_action_count(kind),
         }
     }
@@ -144,9 +157,11 @@ impl LabHooks {
                 active_faults.insert(fault, (kind, self.get_action_count(kind)));
                 match self.get_switch(kind) {
                     Some(switch) => _ = switch.active_fault_count.fetch_add(1, Ordering::Relaxed),
+                    None if kind == FaultKind::SlowDisk => {}
                     None => self.byzantine.start(kind, plan),
                 }
             }
+            Control::SetSyncTime { sync_ms } => SLOW_DISK.set_sync_ms(sync_ms),
             Control::StopFault { fault } => {
                 let Some((kind, _)) = active_faults.remove(&fault) else { return };
                 if let Some(switch) = self.get_switch(kind) {

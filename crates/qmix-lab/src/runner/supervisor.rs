@@ -7,7 +7,7 @@ use std::process::{ChildStdin, ChildStdout, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use qmix::devnet::{RelayId, RelayProcess};
@@ -26,6 +26,8 @@ use crate::report::ResourceRow;
 use crate::scenario::FaultKind;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// The period of a `slow_processor`.
+const PROCESSOR_PERIOD: Duration = Duration::from_millis(100);
 const USAGE_INTERVAL_SECONDS: f64 = 10.0;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -89,8 +91,9 @@ impl Supervisor {
             next_usage_seconds: 0.0,
         };
         while !supervisor.agent.is_stopping.load(Relaxed) {
+            let tick_start = Instant::now();
             supervisor.advance()?;
-            thread::sleep(TICK_INTERVAL);
+            supervisor.finish_tick(tick_start)?;
         }
         supervisor.kill_process();
         Ok(())
@@ -110,6 +113,34 @@ impl Supervisor {
             self.record_usage();
         }
         Ok(())
+    }
+
+    /// Sleeps until the next tick. With a `slow_processor` a tick is one period, for whose end the
+    /// relay is stopped.
+    fn finish_tick(&mut self, tick_start: Instant) -> Result<()> {
+        let (agent, indexes) = (self.agent.clone(), self.list_active_faults());
+        let get_percent = |&index: &usize| Some((index, agent.scenario.faults[index].cpu_percent?));
+        let limits = Vec::from_iter(indexes.iter().filter_map(get_percent));
+        let Some(percent) = limits.iter().map(|limit| limit.1).reduce(f64::min) else {
+            thread::sleep(TICK_INTERVAL);
+            return Ok(());
+        };
+        let run_duration = PROCESSOR_PERIOD.mul_f64(percent / 100.0);
+        thread::sleep(run_duration.saturating_sub(tick_start.elapsed()));
+        self.send_signal(Signal::STOP)?;
+        thread::sleep(PROCESSOR_PERIOD - run_duration);
+        for (fault, _) in limits {
+            let count = self.running.is_some().into();
+            agent.recorder.record(Record::FaultActions { fault, count });
+        }
+        self.resume_unless_paused()
+    }
+
+    /// Applies the longest `sync_ms` of the active faults.
+    fn update_sync_time(&mut self) -> Result<()> {
+        let (faults, indexes) = (&self.agent.scenario.faults, self.list_active_faults());
+        let sync_ms = indexes.into_iter().filter_map(|index| faults[index].sync_ms).max();
+        self.send_control(&Control::SetSyncTime { sync_ms: sync_ms.map_or(0, u32::from) })
     }
 
     fn list_active_faults(&self) -> Vec<usize> {
@@ -188,19 +219,23 @@ impl Supervisor {
             self.kill_process();
             return Ok(());
         }
+        if kind == FaultKind::SlowProcessor {
+            return Ok(());
+        }
         self.observations.is_byzantine.fetch_or(kind.is_byzantine(), Relaxed);
         let plan = Plan {
             colluders: agent.fault_plan.list_colluders(self.relay, agent.clock.get_seconds()),
             target_address: agent.placement.busiest_source_address,
         };
         let bandwidth_mbit = agent.scenario.faults[index].bandwidth_mbit;
-        self.send_control(&Control::StartFault { fault: index, kind, plan, bandwidth_mbit })
+        self.send_control(&Control::StartFault { fault: index, kind, plan, bandwidth_mbit })?;
+        self.update_sync_time()
     }
 
     fn stop_fault(&mut self, index: usize) -> Result<()> {
         let data_directory = self.relay.get_data_directory(&self.agent.data_directory);
         match self.agent.scenario.faults[index].kind {
-            FaultKind::Kill => Ok(()),
+            FaultKind::Kill | FaultKind::SlowProcessor => Ok(()),
             FaultKind::Wipe => disk::remove_directory(&data_directory),
             FaultKind::Rollback => {
                 disk::replace_directory(&data_directory, &self.get_snapshot_path(index))
@@ -210,6 +245,7 @@ impl Supervisor {
             _ => {
                 let is_byzantine = self.has_active_fault(FaultKind::is_byzantine);
                 self.observations.is_byzantine.store(is_byzantine, Relaxed);
+                self.update_sync_time()?;
                 self.send_control(&Control::StopFault { fault: index })
             }
         }

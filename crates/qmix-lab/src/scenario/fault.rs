@@ -19,6 +19,10 @@ pub struct Fault {
     pub kind: FaultKind,
     /// The rate of a `slow_downlink`.
     pub bandwidth_mbit: Option<NonZeroU32>,
+    /// The share of every 100 ms for which a `slow_processor` runs.
+    pub cpu_percent: Option<f64>,
+    /// The time that each sync of a `slow_disk` takes.
+    pub sync_ms: Option<NonZeroU32>,
     /// On several machines, the operator performs this `kill`, for example by a power loss, and
     /// restarts the members' machines with `--resume` before the fault ends.
     #[serde(default, rename = "external")]
@@ -62,6 +66,10 @@ pub enum FaultKind {
     PartitionInbound,
     /// The member receives no faster than `bandwidth_mbit`, whatever its descriptor states.
     SlowDownlink,
+    /// SIGSTOP and SIGCONT, so that the member runs for `cpu_percent` of every 100 ms.
+    SlowProcessor,
+    /// Each sync takes `sync_ms`.
+    SlowDisk,
     DiskFull,
     SlowLeader,
     FalseTimeout,
@@ -79,6 +87,11 @@ pub enum FaultKind {
 impl FaultKind {
     pub fn kills_process(self) -> bool {
         matches!(self, Self::Kill | Self::Wipe | Self::Rollback | Self::TornLog)
+    }
+
+    /// Whether the member is honest and reachable, but has slow hardware.
+    pub fn slows_member(self) -> bool {
+        matches!(self, Self::SlowDownlink | Self::SlowProcessor | Self::SlowDisk)
     }
 
     /// Whether the member deviates from the protocol, so that its records prove nothing.
@@ -173,10 +186,27 @@ impl Fault {
             !self.is_external || self.kind == FaultKind::Kill && self.duration_seconds.is_some(),
             "external needs kind \"kill\" and duration_seconds"
         );
-        ensure!(
-            self.bandwidth_mbit.is_some() == (self.kind == FaultKind::SlowDownlink),
-            "kind \"slow_downlink\" needs bandwidth_mbit, and no other kind takes it"
-        );
+        for (kind, name, key, is_set) in [
+            (
+                FaultKind::SlowDownlink,
+                "slow_downlink",
+                "bandwidth_mbit",
+                self.bandwidth_mbit.is_some(),
+            ),
+            (FaultKind::SlowProcessor, "slow_processor", "cpu_percent", self.cpu_percent.is_some()),
+            (FaultKind::SlowDisk, "slow_disk", "sync_ms", self.sync_ms.is_some()),
+        ] {
+            ensure!(
+                is_set == (self.kind == kind),
+                "kind \"{name}\" needs {key}, and no other kind takes it"
+            );
+        }
+        if let Some(percent) = self.cpu_percent {
+            ensure!(
+                percent > 0.0 && percent <= 100.0,
+                "cpu_percent {percent} must be above 0 and at most 100"
+            );
+        }
         self.cascade.validate("cascade", topology.cascades)?;
         self.group.validate("group", topology.groups_per_cascade.into())?;
         let group_size = topology.group_size;

@@ -194,6 +194,9 @@ pub struct Expectations {
     pub saves_after_seconds: Option<f64>,
     /// Requires an alarm of an honest member that contains this text.
     pub alarm: Option<String>,
+    /// A `slow_processor`, `slow_disk` or `slow_downlink` does not count toward the f faults beyond
+    /// which the deadline is lifted.
+    pub slow_members_keep_deadline: bool,
 }
 
 impl Default for Expectations {
@@ -215,6 +218,7 @@ impl Default for Expectations {
             min_max_tips_per_batch: None,
             saves_after_seconds: None,
             alarm: None,
+            slow_members_keep_deadline: false,
         }
     }
 }
@@ -339,7 +343,9 @@ impl Scenario {
     /// `start_time`.
     fn exceeds_fault_count(&self, cascade: u32, group: u8, start_time: f64, time: f64) -> bool {
         let is_counted = |fault: &Fault| {
-            fault.overlaps(if fault.kind.sends_wrong_data() { start_time } else { time }, time)
+            !(self.expectations.slow_members_keep_deadline && fault.kind.slows_member())
+                && fault
+                    .overlaps(if fault.kind.sends_wrong_data() { start_time } else { time }, time)
         };
         self.count_members(cascade, group, is_counted) > self.topology.fault_count()
     }

@@ -38,6 +38,11 @@ impl<'a> Faults<'a> {
             scenario.faults.iter().all(|fault| fault.kind != FaultKind::CorruptMailbox),
             "kind corrupt_mailbox needs the bucket store, which the simulator does not run"
         );
+        ensure!(
+            (scenario.faults.iter())
+                .all(|fault| !matches!(fault.kind, FaultKind::SlowProcessor | FaultKind::SlowDisk)),
+            "the kinds slow_processor and slow_disk need real relays; use `qmix-lab run`"
+        );
         Ok(Self { scenario, plan: FaultPlan::new(scenario, true), active: BTreeMap::new() })
     }
 
