@@ -9,5 +9,6 @@ pub mod report;
 pub mod runner;
 pub mod scenario;
 pub mod simulator;
+pub mod timing;
 pub mod trace;
 pub mod workload;

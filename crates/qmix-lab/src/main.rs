@@ -140,6 +140,9 @@ fn run_command(command: Command) -> Result<bool> {
 }
 
 fn publish_report(report: &Report, path: Option<PathBuf>) -> Result<bool> {
+    if let Some(time_table) = &report.time_table {
+        println!("{time_table}");
+    }
     println!("{report}");
     if let Some(path) = path {
         write_json(&path, report)?;

@@ -9,6 +9,7 @@ use qmix::devnet::RelayId;
 use serde::{Deserialize, Serialize};
 
 use crate::scenario::FaultKind;
+use crate::timing::table::TimeTable;
 
 const MAX_PRINTED_OVERLOAD_COUNT: usize = 5;
 
@@ -53,6 +54,8 @@ pub struct Report {
     /// Divided by the delivered tips of that member's cascade.
     pub max_member_egress_bytes_per_tip: f64,
     pub timeline: Vec<TimelineRow>,
+    /// Where the time went. Only a run of real relays has it.
+    pub time_table: Option<TimeTable>,
 }
 
 /// What the runner observed beyond the history.
@@ -173,7 +176,13 @@ pub struct ResourceTrend {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct MachineRow {
     pub second: u32,
+    pub core_count: u32,
+    /// Includes `steal_percent`.
     pub cpu_percent: f32,
+    /// The processor time that the machine's host took.
+    pub steal_percent: f32,
+    /// The processor time that was idle while a task waited for the disk.
+    pub disk_wait_percent: f32,
     pub memory_percent: f32,
     /// Of the limit of the process that runs the sources and newsrooms.
     pub open_file_percent: f32,
@@ -244,6 +253,7 @@ pub struct TipCounts {
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Percentiles {
     pub p50: f64,
+    pub p90: f64,
     pub p99: f64,
     pub max: f64,
 }
@@ -258,7 +268,7 @@ impl Percentiles {
                 (f64::from(value) * 1e3).round() / 1e3
             }
         };
-        Self { p50: select(50), p99: select(99), max: select(100) }
+        Self { p50: select(50), p90: select(90), p99: select(99), max: select(100) }
     }
 }
 

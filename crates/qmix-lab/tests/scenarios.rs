@@ -91,6 +91,33 @@ fn smoke_scenario_passes_and_its_history_checks() {
     assert_eq!(check_history(1)["tips"]["lost"], report["tips"]["saved"]);
 }
 
+/// Other load on the machine only lengthens these waits, so the test has only lower bounds for them.
+#[test]
+fn time_table_shows_injected_waits() {
+    const SCENARIO: &str = "name = 'waits'\nseed = 7\nduration_seconds = 4\n\
+        topology = { groups_per_cascade = 2, group_size = 4 }\nnetwork = { delay_ms = [40, 40] }\n\
+        traffic = { rate = [[0, 10]], mailboxes = 2, timeout_seconds = 60 }\n\
+        parameters = { min_batch_size = 20, max_batch_wait_ms = 1000 }\n\
+        [[faults]]\nat_seconds = 0\ncascade = 0\ngroup = 0\nmembers = [0, 1, 2, 3]\n\
+        kind = 'slow_disk'\nsync_ms = 100\n\
+        [[faults]]\nat_seconds = 0\ncascade = 0\ngroup = 1\nmembers = [0, 1, 2, 3]\n\
+        kind = 'slow_processor'\ncpu_percent = 30\n";
+    let (_cores, directory) = (reserve_cores(), TempDir::new().unwrap());
+    fs::write(directory.path().join("scenario.toml"), SCENARIO).unwrap();
+    let report = read_report(&mut create_command("run", "scenario.toml".as_ref(), &directory), 0);
+    let table = &report["time_table"];
+    let get_seconds = |row: usize, category: &str| {
+        table["critical_path"][row]["seconds"][category].as_f64().unwrap()
+    };
+    // An agreement alone has 3 messages in sequence, each after a sync.
+    assert!(get_seconds(0, "link_delay") >= 3.0 * 0.04, "{table:#}");
+    assert!(table["mean_link_delay_seconds"].as_f64().unwrap() < 0.041, "{table:#}");
+    assert!(get_seconds(0, "disk") >= 0.1, "{table:#}");
+    assert!(get_seconds(1, "core_wait") >= 0.07, "{table:#}");
+    assert!(get_seconds(2, "computing") > 0.0, "{table:#}");
+    assert_eq!(table["relay_machine_count"], 1);
+}
+
 #[test]
 fn members_recover_from_every_kind_of_disk() {
     run_scenario("quick/restarts.toml");

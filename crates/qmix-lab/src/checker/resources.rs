@@ -6,6 +6,7 @@ use crate::report::{MachineRow, Measurements, Percentiles, ResourceRow, Resource
 
 const WINDOW_SECONDS: u32 = 10;
 const MAX_USE_PERCENT: f32 = 90.0;
+const MAX_STEAL_PERCENT: f32 = 50.0;
 const MAX_DROPPED_PACKET_PERCENT: f32 = 1.0;
 const MAX_LAG_MS: u32 = 1000;
 
@@ -13,6 +14,9 @@ fn select_maximums(left: MachineRow, right: MachineRow) -> MachineRow {
     MachineRow {
         second: left.second,
         cpu_percent: left.cpu_percent.max(right.cpu_percent),
+        core_count: left.core_count.max(right.core_count),
+        steal_percent: left.steal_percent.max(right.steal_percent),
+        disk_wait_percent: left.disk_wait_percent.max(right.disk_wait_percent),
         memory_percent: left.memory_percent.max(right.memory_percent),
         open_file_percent: left.open_file_percent.max(right.open_file_percent),
         dropped_packet_percent: left.dropped_packet_percent.max(right.dropped_packet_percent),
@@ -27,6 +31,8 @@ fn summarize_window(rows: &[MachineRow]) -> MachineRow {
     MachineRow {
         second: rows[0].second / WINDOW_SECONDS * WINDOW_SECONDS,
         cpu_percent: compute_mean(|row| row.cpu_percent),
+        steal_percent: compute_mean(|row| row.steal_percent),
+        disk_wait_percent: compute_mean(|row| row.disk_wait_percent),
         dropped_packet_percent: compute_mean(|row| row.dropped_packet_percent),
         ..rows.iter().copied().fold(rows[0], select_maximums)
     }
@@ -58,6 +64,7 @@ pub fn list_overloads(machine: usize, rows: &[MachineRow]) -> Vec<String> {
     };
     let overloads = [
         describe_overload("cpu_percent", MAX_USE_PERCENT, |row| row.cpu_percent),
+        describe_overload("steal_percent", MAX_STEAL_PERCENT, |row| row.steal_percent),
         describe_overload("memory_percent", MAX_USE_PERCENT, |row| row.memory_percent),
         describe_overload("open_file_percent", MAX_USE_PERCENT, |row| row.open_file_percent),
         describe_overload("dropped_packet_percent", MAX_DROPPED_PACKET_PERCENT, |row| {

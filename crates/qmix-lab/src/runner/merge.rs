@@ -16,6 +16,7 @@ use crate::checker::{Checker, resources};
 use crate::history::{Batch, Event, HistoryWriter};
 use crate::report::{FaultSummary, Measurements, Percentiles, Report};
 use crate::scenario::Scenario;
+use crate::timing::table::TimeTable;
 use crate::workload::Workload;
 
 /// The number of submit events that are in memory at once.
@@ -73,7 +74,8 @@ pub fn merge_histories(
         .collect();
     measurements.failed_machines = failed_machines;
     histories.iter().for_each(|history| summarize_machine(history, &mut measurements));
-    Ok(checker.finish(measurements))
+    let report = checker.finish(measurements);
+    Ok(Report { time_table: Some(TimeTable::new(scenario, &histories, &report)), ..report })
 }
 
 fn load_histories(scenario: &Scenario, inputs: &[PathBuf]) -> Result<Vec<MachineHistory>> {

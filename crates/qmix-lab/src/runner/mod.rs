@@ -6,7 +6,7 @@
 mod affinity;
 mod agent;
 mod clients;
-mod clock;
+pub(crate) mod clock;
 mod disk;
 mod downloads;
 pub mod failures;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use procfs::{Current, CurrentSI, KernelStats, Meminfo, ProcError, ProcResult};
+use procfs::{Current, Meminfo, ProcError, ProcResult};
 use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 use tokio::task::spawn_blocking;
@@ -12,25 +12,21 @@ use super::agent::Agent;
 use super::record::Record;
 use super::usage::measure_process;
 use crate::report::MachineRow;
+use crate::timing::scheduling::MachineTicks;
 
 /// Totals since the machine started.
 struct Counters {
-    tick_count: u64,
-    busy_tick_count: u64,
+    ticks: MachineTicks,
     packet_count: u64,
     dropped_packet_count: u64,
 }
 
 fn read_counters() -> ProcResult<Counters> {
-    let cpu = KernelStats::current()?.total;
-    let other_tick_count: u64 = [cpu.irq, cpu.softirq, cpu.steal].into_iter().flatten().sum();
-    let busy_tick_count = cpu.user + cpu.nice + cpu.system + other_tick_count;
     let interfaces = procfs::net::dev_status()?;
     let dropped_packet_count = interfaces.values().map(|status| status.sent_drop).sum();
     let sent_packet_count: u64 = interfaces.values().map(|status| status.sent_packets).sum();
     Ok(Counters {
-        tick_count: busy_tick_count + cpu.idle + cpu.iowait.unwrap_or(0),
-        busy_tick_count,
+        ticks: MachineTicks::read_current()?,
         packet_count: sent_packet_count + dropped_packet_count,
         dropped_packet_count,
     })
@@ -46,11 +42,14 @@ fn measure_machine(previous: &mut Counters) -> ProcResult<MachineRow> {
     let (start, end) = (std::mem::replace(previous, read_counters()?), previous);
     let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let used_bytes = memory.mem_total - memory.mem_available.unwrap_or(memory.mem_free);
+    let MachineTicks { computing, steal, disk_wait, idle, core_count } =
+        end.ticks.subtract(start.ticks);
+    let tick_count = computing + steal + disk_wait + idle;
     Ok(MachineRow {
-        cpu_percent: compute_percent(
-            end.busy_tick_count.saturating_sub(start.busy_tick_count),
-            end.tick_count.saturating_sub(start.tick_count),
-        ),
+        core_count,
+        cpu_percent: compute_percent(computing + steal, tick_count),
+        steal_percent: compute_percent(steal, tick_count),
+        disk_wait_percent: compute_percent(disk_wait, tick_count),
         memory_percent: compute_percent(used_bytes, memory.mem_total),
         open_file_percent: compute_percent(process.open_file_count, file_limit),
         dropped_packet_percent: compute_percent(
@@ -76,8 +75,8 @@ fn get_role(agent: &Agent) -> String {
 /// Must run on the sources' runtime. Returns only after an error.
 pub async fn monitor_machine(agent: Arc<Agent>) -> Result<()> {
     let role = get_role(&agent);
-    let mut counters = read_counters()?;
     agent.clock.sleep_until(0.0).await;
+    let mut counters = read_counters()?;
     loop {
         let second = agent.clock.get_seconds() as u32;
         let due_seconds = f64::from(second + 1);

@@ -21,11 +21,14 @@ use super::machines::{ClientAssignment, Placement};
 use super::table::Table;
 use crate::report::{DelayModel, JunkCounts, MachineRow, ResourceRow};
 use crate::scenario::Scenario;
+use crate::timing::trace::Trace;
 
 /// A copy of a running machine's history lacks the tips of at most this time.
 pub const TABLE_INTERVAL: Duration = Duration::from_secs(30);
+/// The time between two [`Record::Usage`]s of a relay.
+pub const USAGE_INTERVAL_SECONDS: f64 = 10.0;
 pub const FILE_EXTENSION: &str = "history";
-const FORMAT_VERSION: u32 = 4;
+const FORMAT_VERSION: u32 = 5;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Header {
@@ -122,6 +125,15 @@ pub enum Record {
     Downloads {
         follower_count: u64,
         member_bytes: Vec<(u32, Vec<u64>)>,
+    },
+    Trace {
+        relay: RelayId,
+        trace: Trace,
+    },
+    /// The delay that `relay` applies to its link to each peer, by the peer's name.
+    EmulatedDelays {
+        relay: RelayId,
+        delays_ms: BTreeMap<String, u32>,
     },
 }
 

@@ -27,8 +27,12 @@ use super::clock::get_monotonic_seconds;
 use super::slow_disk::SLOW_DISK;
 use crate::byzantine::{Controller, Plan};
 use crate::scenario::FaultKind;
+use crate::timing::trace::Trace;
+use crate::timing::tracer::Tracer;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+/// Each trace has a fixed overhead, so one is sent only with every so many samples.
+const SAMPLES_PER_TRACE: u64 = 4;
 const PARTITION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -41,6 +45,10 @@ pub enum Control {
     },
     StopFault {
         fault: usize,
+    },
+    /// The trace covers the batches whose number is a multiple of `stride`.
+    SetBatchStride {
+        stride: u32,
     },
     /// The time that each sync takes, or 0 for its real time.
     SetSyncTime {
@@ -55,6 +63,8 @@ pub enum Notice {
     Status { open_batch: u64, leader: MemberIndex, retired_batch: BatchNumber },
     Egress { byte_count: u64, quic_bytes: u64, parity_bytes: u64 },
     FaultActions { fault: usize, count: u64 },
+    Trace(Trace),
+    EmulatedDelays(BTreeMap<String, u32>),
 }
 
 /// A fault that blocks operations while it is on.
@@ -81,6 +91,7 @@ impl Switch {
 
 struct LabHooks {
     byzantine: Arc<Controller>,
+    tracer: Arc<Tracer>,
     partition: Arc<Switch>,
     partition_inbound: Switch,
     partition_outbound: Switch,
@@ -96,9 +107,12 @@ struct LabHooks {
 pub fn run_relay(arguments: &ChildArguments) -> Result<()> {
     let RelayFile { config, link_delay } = arguments.attach_to_parent()?;
     let production = Environment::new(&config);
-    let emulator = Emulator::new(link_delay.unwrap_or_default());
+    let link_settings = link_delay.unwrap_or_default();
+    send_notice(&Notice::EmulatedDelays(link_settings.delay_ms.clone()));
+    let emulator = Emulator::new(link_settings);
     let hooks = Arc::new(LabHooks {
         byzantine: Controller::new(),
+        tracer: Tracer::new(),
         partition: Arc::default(),
         partition_inbound: Switch::default(),
         partition_outbound: Switch::default(),
@@ -161,6 +175,7 @@ impl LabHooks {
                     None => self.byzantine.start(kind, plan),
                 }
             }
+            Control::SetBatchStride { stride } => self.tracer.set_batch_stride(stride),
             Control::SetSyncTime { sync_ms } => SLOW_DISK.set_sync_ms(sync_ms),
             Control::StopFault { fault } => {
                 let Some((kind, _)) = active_faults.remove(&fault) else { return };
@@ -200,8 +215,11 @@ impl LabHooks {
 
     fn send_samples(&self) {
         let mut previous_totals = [0; 3];
-        loop {
+        for sample_count in 0.. {
             std::thread::sleep(SAMPLE_INTERVAL);
+            if sample_count % SAMPLES_PER_TRACE == 0 {
+                send_notice(&Notice::Trace(self.tracer.take_trace()));
+            }
             let totals = self.relay.get().map_or([0; 3], |relay| {
                 let [quic_bytes, parity_bytes] = relay.get_link_byte_counts();
                 [relay.get_egress_byte_count(), quic_bytes, parity_bytes]
@@ -218,11 +236,11 @@ impl LabHooks {
 
 impl LabHooks {
     fn build_environment(self: &Arc<Self>, production: Environment) -> Environment {
-        let [member, router, health] = [self; 3].map(Arc::clone);
+        let [member, router, health, events] = [self; 4].map(Arc::clone);
         Environment {
             volume: self.clone(),
             build_member: Arc::new(move |inner, config| {
-                member.byzantine.wrap_member(inner, config)
+                member.tracer.wrap_member(member.byzantine.wrap_member(inner, config))
             }),
             build_router: Arc::new(move |relay| router.build_router(relay)),
             check_health: Arc::new(move |relay, address| {
@@ -233,6 +251,9 @@ impl LabHooks {
                 })
             }),
             report_event: Arc::new(move |cascade, event| {
+                if events.tracer.handle_marker(event) {
+                    return;
+                }
                 (production.report_event)(cascade, event);
                 let monotonic_seconds = get_monotonic_seconds();
                 send_notice(&Notice::Event { monotonic_seconds, event: event.clone() });

@@ -18,17 +18,17 @@ use rustix::process::Signal;
 use super::agent::Agent;
 use super::clock::build_skew_environment;
 use super::fault_plan::{get_latest_start_seconds, get_preparation_seconds};
-use super::record::Record;
+use super::record::{Record, USAGE_INTERVAL_SECONDS};
 use super::relay::{Control, Notice};
 use super::{affinity, disk, usage};
 use crate::byzantine::Plan;
 use crate::report::ResourceRow;
 use crate::scenario::FaultKind;
+use crate::timing::trace::{Trace, TraceBudget};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// The period of a `slow_processor`.
 const PROCESSOR_PERIOD: Duration = Duration::from_millis(100);
-const USAGE_INTERVAL_SECONDS: f64 = 10.0;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -44,6 +44,7 @@ enum Phase {
 /// What the thread that reads a relay's notices shares with its supervisor.
 #[derive(Default)]
 struct Observations {
+    trace_bytes: AtomicU64,
     is_leader: AtomicBool,
     is_byzantine: AtomicBool,
     egress_bytes: AtomicU64,
@@ -303,6 +304,8 @@ impl Supervisor {
             (self.agent.clone(), self.relay, self.observations.clone());
         let reader = thread::spawn(move || read_notices(&agent, relay, &observations, output));
         self.running = Some(RunningRelay { process, input, reader, recorded_cpu_ms: 0 });
+        let stride = get_trace_budget(&self.agent).compute_batch_stride();
+        self.send_control(&Control::SetBatchStride { stride })?;
         self.list_active_faults().into_iter().try_for_each(|index| self.start_fault(index))
     }
 
@@ -344,6 +347,22 @@ impl Supervisor {
     }
 }
 
+fn get_trace_budget(agent: &Agent) -> TraceBudget {
+    TraceBudget::new(&agent.scenario, agent.placement.relay_machines.len())
+}
+
+fn record_trace(agent: &Agent, relay: RelayId, observations: &Observations, mut trace: Trace) {
+    trace.base_seconds = agent.clock.convert_monotonic(trace.base_seconds);
+    if observations.is_byzantine.load(Relaxed) {
+        trace.steps.iter_mut().for_each(|step| step.milestones.clear());
+    }
+    let byte_count = observations.trace_bytes.load(Relaxed) + trace.count_encoded_bytes();
+    if byte_count <= get_trace_budget(agent).compute_byte_limit(trace.base_seconds) {
+        observations.trace_bytes.store(byte_count, Relaxed);
+        agent.recorder.record(Record::Trace { relay, trace });
+    }
+}
+
 /// Returns when the relay's process has exited.
 fn read_notices(agent: &Agent, relay: RelayId, observations: &Observations, output: ChildStdout) {
     let notices = serde_json::Deserializer::from_reader(BufReader::new(output)).into_iter();
@@ -378,6 +397,10 @@ fn read_notices(agent: &Agent, relay: RelayId, observations: &Observations, outp
                 observations.quic_bytes.fetch_add(quic_bytes, Relaxed);
                 observations.parity_bytes.fetch_add(parity_bytes, Relaxed);
             }
+            Notice::EmulatedDelays(delays_ms) => {
+                agent.recorder.record(Record::EmulatedDelays { relay, delays_ms });
+            }
+            Notice::Trace(trace) => record_trace(agent, relay, observations, trace),
             Notice::FaultActions { fault, count } => {
                 agent.recorder.record(Record::FaultActions { fault, count });
             }
