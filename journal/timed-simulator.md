@@ -113,3 +113,19 @@ receipt, and three runs between machines took 18.9, 21.3 and 25.9 s. `worst-quie
 
 The search's worst cases moved the faults to a new pair while the old one still lacked data, so four members were impaired. `--fixed-members` excludes that. With 300 ms
 on 1,000 Mbit/s it found 31.7 s in 10 rounds (`worst-fixed-pair.toml`), and 29.1 s at 350 tips/s with a rate of 2,565.
+
+## Cheaters no longer help the sources
+
+The model flattered the design in three ways. A delivery counted from any exit member's disk, although colluders can assemble a certificate early and serve it to nobody.
+A cheating gateway answered `NotReady` once its lane had stopped, so sources skipped it at once. And it appended every packet.
+
+Now only a reachable member that follows the protocol delivers. A cheating gateway passes every health check, sends no answer but a receipt, and discards every second packet.
+Discarding all of them would have emptied its lane, and so have softened `stall`, `withhold` and `equivocate`, which attack with that lane's blocks. A `flood` loses all packets by itself.
+
+The slowest tip at 3,000 tips/s on 1,000 Mbit/s with 300 ms on every link, at `--scale 250`, from the receipt / from the submission:
+
+| Faulty members | `stall` | `flood` and `stall` |
+|---|---|---|
+| 0 and 1 | 25.9 / 34.2 s | 30.1 / 40.9 s |
+| 2 and 3 | 31.0 / 38.4 s | 37.2 / 52.8 s |
+| 2 and 5 | 31.0 / 39.1 s | 37.1 / 45.2 s |

@@ -40,7 +40,8 @@ fn format_fault(kind: &str, members: &str, timing: &str) -> String {
 #[test]
 fn no_pair_and_no_attack_keeps_a_quiet_batch_past_the_deadline() {
     let scenario = Scenario::parse(QUIET).unwrap();
-    let cases = ATTACK_KINDS.into_iter().cycle().zip(iter_faulty_sets(&scenario)).collect();
+    let kinds = ATTACK_KINDS.into_iter().map(|kind| vec![kind]);
+    let cases = kinds.cycle().zip(iter_faulty_sets(&scenario)).collect();
     assert!(run_attacks(&scenario, build_specification(), cases, rayon::current_num_threads()));
 }
 
@@ -60,7 +61,7 @@ fn only_batch_of_an_idle_cascade_keeps_the_deadline() {
 #[test]
 fn stalling_members_keep_no_sliced_batch_past_the_deadline() {
     let (scenario, cases) =
-        (Scenario::parse(LOADED).unwrap(), vec![(FaultKind::Stall, MemberSet(0b1010))]);
+        (Scenario::parse(LOADED).unwrap(), vec![(vec![FaultKind::Stall], MemberSet(0b1010))]);
     assert!(run_attacks(&scenario, build_specification(), cases, 1));
 }
 

@@ -91,6 +91,10 @@ fn run_on_one_thread(scenario: &Scenario, specification: Specification) -> Resul
     run_isolated(|| run_scenario(scenario, specification, None, false))
 }
 
+fn compute_saved_percent(report: &Report) -> f64 {
+    100.0 * report.tips.saved as f64 / report.tips.offered.max(1) as f64
+}
+
 fn describe_result(result: &Result<Report>) -> String {
     let report = match result {
         Ok(report) => report,
@@ -99,29 +103,57 @@ fn describe_result(result: &Result<Report>) -> String {
     let violations = report.violations.iter().map(|item| format!("; FAILED: {}", item.examples[0]));
     format!(
         "{:.1}% saved, slowest {:.1} s from receipt, {:.1} s from submission{}",
-        100.0 * report.tips.saved as f64 / report.tips.offered.max(1) as f64,
+        compute_saved_percent(report),
         report.delivery_seconds.max,
         report.end_to_end_seconds.max,
         String::from_iter(violations)
     )
 }
 
-/// Runs `base` once for each case, with its fault in every group from the start. Prints each result
-/// and returns whether all passed.
+/// Faults that the same members have at once, in every group and from the start.
+pub type AttackCase = (Vec<FaultKind>, MemberSet);
+
+/// Names the case with the highest `get_value`, and gives the mean over all `reports`.
+fn describe_worst_case(
+    reports: &[(&AttackCase, &Report)],
+    get_value: fn(&Report) -> f64,
+) -> String {
+    let values = reports.iter().map(|(case, report)| (get_value(report), case.1));
+    let mean = values.clone().map(|(value, _)| value).sum::<f64>() / reports.len() as f64;
+    let (value, members) =
+        values.max_by(|first, second| first.0.total_cmp(&second.0)).expect("a case has run");
+    format!("{value:.1} for {:?} (mean {mean:.1})", list_indexes(members))
+}
+
+/// Runs `base` once for each case. Prints each result and then the worst members for each set of
+/// kinds, and returns whether all passed.
 pub fn run_attacks(
     base: &Scenario,
     specification: Specification,
-    cases: Vec<(FaultKind, MemberSet)>,
+    cases: Vec<AttackCase>,
     thread_count: usize,
 ) -> bool {
-    let results = map_in_parallel(cases.into_iter(), thread_count, |(kind, members)| {
-        let attack = Attack { start: 0, end: None, group: None, members, kind };
-        let result = add_attacks(base, &[attack])
+    let results = map_in_parallel(cases.iter(), thread_count, |&(ref kinds, members)| {
+        let build_attack = |&kind| Attack { start: 0, end: None, group: None, members, kind };
+        let result = add_attacks(base, &Vec::from_iter(kinds.iter().map(build_attack)))
             .and_then(|scenario| run_on_one_thread(&scenario, specification));
-        println!("{kind:?} {:?}: {}", list_indexes(members), describe_result(&result));
-        result.is_ok_and(|report| report.passed)
+        println!("{kinds:?} {:?}: {}", list_indexes(members), describe_result(&result));
+        result.ok()
     });
-    !results.contains(&false)
+    let reports =
+        cases.iter().zip(&results).filter_map(|(case, item)| Some((case, item.as_ref()?)));
+    for reports in Vec::from_iter(reports).chunk_by(|first, second| first.0.0 == second.0.0) {
+        println!(
+            "Worst of {} runs of {:?}: seconds from receipt {}, seconds from submission {}, \
+             percent not saved {}",
+            reports.len(),
+            reports[0].0.0,
+            describe_worst_case(reports, |report| report.delivery_seconds.max),
+            describe_worst_case(reports, |report| report.end_to_end_seconds.max),
+            describe_worst_case(reports, |report| 100.0 - compute_saved_percent(report)),
+        );
+    }
+    results.iter().all(|report| report.as_ref().is_some_and(|report| report.passed))
 }
 
 /// Returns whether no batch that meets its deadline can see more than f faulty members of a group.

@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
+use qmix_protocol::{MemberIndex, MemberSet};
 
 use super::attacks::{ATTACK_KINDS, iter_faulty_sets, run_attacks, search_attacks};
 use super::{Specification, Summary, map_in_parallel, run_scenario, run_seed};
@@ -47,14 +48,18 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         history: Option<PathBuf>,
     },
-    /// Runs a scenario once for each kind of fault and each set of f members.
+    /// Runs a scenario once for each kind of fault and each set of f members, and prints the worst.
     Attacks {
         scenario: PathBuf,
         #[command(flatten)]
         specification: Specification,
-        /// The kinds, separated by commas [default: crashes, partitions and all Byzantine kinds].
-        #[arg(long, value_delimiter = ',', value_parser = parse_kind)]
-        kinds: Option<Vec<FaultKind>>,
+        /// The kinds, separated by commas. Those joined by `+`, as in flood+stall, apply at once
+        /// [default: crashes, partitions and all Byzantine kinds].
+        #[arg(long, value_delimiter = ',', value_parser = parse_kinds)]
+        kinds: Option<Vec<KindCombination>>,
+        /// The sets of faulty members, one digit for each member, as in 01,25 [default: all sets of f].
+        #[arg(long, value_delimiter = ',', value_parser = parse_members)]
+        members: Option<Vec<MemberSet>>,
     },
     /// Searches for the faults, within f per group, under which a scenario's slowest tip takes longest.
     Search {
@@ -73,8 +78,18 @@ enum Command {
     },
 }
 
-fn parse_kind(text: &str) -> Result<FaultKind> {
-    Ok(serde_json::from_value(text.into())?)
+type KindCombination = Vec<FaultKind>;
+
+fn parse_kinds(text: &str) -> Result<KindCombination> {
+    text.split('+').map(|name| Ok(serde_json::from_value(name.into())?)).collect()
+}
+
+fn parse_members(text: &str) -> Result<MemberSet> {
+    let parse_member = |digit: char| match digit.to_digit(7) {
+        Some(index) => Ok(MemberIndex(index as u8)),
+        None => bail!("member {digit:?} is not a digit from 0 to 6"),
+    };
+    text.chars().map(parse_member).collect()
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>> {
@@ -100,11 +115,11 @@ pub fn run_command(arguments: Arguments) -> Result<bool> {
             report_path.iter().try_for_each(|path| write_json(path, &report))?;
             Ok(report.passed)
         }
-        Some(Command::Attacks { scenario, specification, kinds }) => {
+        Some(Command::Attacks { scenario, specification, kinds, members }) => {
             let scenario = Scenario::load(&scenario)?;
-            let kinds = kinds.unwrap_or(ATTACK_KINDS.into()).into_iter();
-            let cases =
-                kinds.flat_map(|kind| iter_faulty_sets(&scenario).map(move |set| (kind, set)));
+            let kinds = kinds.unwrap_or_else(|| ATTACK_KINDS.map(|kind| vec![kind]).into());
+            let sets = members.unwrap_or_else(|| iter_faulty_sets(&scenario).collect());
+            let cases = kinds.iter().flat_map(|item| sets.iter().map(|&set| (item.clone(), set)));
             Ok(run_attacks(&scenario, specification, cases.collect(), thread_count))
         }
         Some(Command::Search { scenario, specification, rounds, fixed_members, output }) => {

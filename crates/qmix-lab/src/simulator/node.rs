@@ -40,6 +40,8 @@ pub struct Node {
     pub incarnation: u32,
     pub is_stopped: bool,
     pub pause_end: Time,
+    /// A scenario's partition cuts the node off from clients until this time.
+    pub partition_end: Time,
     pub slow_disk_end: Time,
     /// No write finishes before this time.
     pub full_disk_end: Time,
@@ -60,6 +62,7 @@ impl Node {
             incarnation: 0,
             is_stopped: false,
             pause_end: Time::default(),
+            partition_end: Time::default(),
             slow_disk_end: Time::default(),
             full_disk_end: Time::default(),
             reachable_peers: None,
@@ -74,6 +77,11 @@ impl Node {
     /// Returns whether the node is honest at present. Its state may stem from an earlier attack.
     pub fn is_following_protocol(&self) -> bool {
         self.is_honest() || self.role == Some(Role::Attacker) && !self.controller.is_attacking()
+    }
+
+    /// Colluders can assemble a certificate before any honest member, and serve it to no newsroom.
+    pub fn is_serving_newsrooms(&self, now: Time) -> bool {
+        self.is_following_protocol() && now >= self.partition_end
     }
 
     pub fn can_reach(&self, peer: Peer) -> bool {

@@ -209,7 +209,7 @@ impl World {
                     BulkWrite::Certificate(_) | BulkWrite::DeleteBlob(_) => {}
                 }
                 self.nodes[node].disk.apply_bulk_write(write);
-                if target.is_none() {
+                if target.is_none() && self.nodes[node].is_serving_newsrooms(self.now) {
                     self.checker.deliveries.read_store(self.now, &self.nodes[node].disk)?;
                 }
             }

@@ -165,14 +165,22 @@ fn run_saturated_cascade(faults: &str) -> Report {
     let scenario = Scenario::parse(&format!("{text}\n{faults}")).unwrap();
     let report = run_scenario(&scenario, specification, None, false).unwrap();
     assert_only_late_tips(&report);
-    // 90% of the lowest limit, which is 400 tips/s.
-    assert!(report.tips.saved >= 360 * 45, "{report}");
     report
 }
+
+/// The lowest limit is 400 tips/s.
+fn assert_90_percent_of_the_lowest_limit_saved(report: &Report) {
+    assert!(report.tips.saved >= 360 * 45, "fewer tips are saved than the limit admits: {report}");
+}
+
+/// Each source that a cheating gateway leaves without an answer keeps posting to the honest ones.
+static SATURATED_STALL_RUN: LazyLock<Report> =
+    LazyLock::new(|| run_saturated_cascade(&format_fault("stall", "[2, 5]", "at_seconds = 0")));
 
 #[test]
 fn saturated_processors_make_no_saved_tip_late() {
     let report = run_saturated_cascade("");
+    assert_90_percent_of_the_lowest_limit_saved(&report);
     assert!(report.passed && report.tips.refused > 0, "{report}");
     assert!(report.measurements.alarms.keys().any(|text| text.contains("processors")));
 }
@@ -180,6 +188,12 @@ fn saturated_processors_make_no_saved_tip_late() {
 #[test]
 #[should_panic(expected = "a tip is late even at the lowest limit")]
 fn known_issue_saturated_processors_and_two_stalling_members_make_saved_tips_late() {
-    let report = run_saturated_cascade(&format_fault("stall", "[2, 5]", "at_seconds = 0"));
+    let report = &*SATURATED_STALL_RUN;
     assert!(report.passed, "a tip is late even at the lowest limit: {report}");
+}
+
+#[test]
+#[should_panic(expected = "fewer tips are saved than the limit admits")]
+fn known_issue_saturated_processors_and_two_stalling_members_save_less_than_the_limit() {
+    assert_90_percent_of_the_lowest_limit_saved(&SATURATED_STALL_RUN);
 }

@@ -125,6 +125,7 @@ impl<'a> Faults<'a> {
                 world.push_input(node_index, Input::DiskLow(true));
             }
             FaultKind::Partition | FaultKind::PartitionOutbound | FaultKind::PartitionInbound => {
+                node.partition_end = node.partition_end.max(end);
                 let get_all = || world.plan.iter_peers().collect();
                 for (senders, receivers, exempt_kind) in [
                     ([peer].into(), get_all(), FaultKind::PartitionInbound),

@@ -1,6 +1,6 @@
 //! The sources and newsrooms of a scenario. One source stands for `scale` consecutive tips.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -51,13 +51,15 @@ pub struct Load<'a> {
     submissions: Vec<Submission>,
     prepared_count: usize,
     unfinished: BTreeSet<usize>,
+    /// The posts that each cheating gateway has received.
+    post_counts: BTreeMap<NodeIndex, usize>,
 }
 
 impl<'a> Load<'a> {
     pub fn new(scenario: &'a Scenario, scale: u64) -> Self {
         let [min_delay, max_delay] = scenario.network.delay_ms.map(u64::from);
         let link_delay = Duration::from_millis(min_delay.midpoint(max_delay));
-        let (sources, submissions, prepared_count, unfinished) = Default::default();
+        let (sources, submissions, prepared_count, unfinished, post_counts) = Default::default();
         let workload = Workload::new(scenario);
         Self {
             scenario,
@@ -68,6 +70,7 @@ impl<'a> Load<'a> {
             submissions,
             prepared_count,
             unfinished,
+            post_counts,
         }
     }
 
@@ -129,7 +132,10 @@ impl<'a> Load<'a> {
         let is_unresponsive = faults
             .iter_kinds(gateway)
             .any(|kind| matches!(kind, FaultKind::Pause | FaultKind::Partition));
-        match world.nodes[gateway].get_status(now).map(|status| status.refusal) {
+        // A cheating gateway passes every health check, since a refusal would help the source.
+        let is_cheating = faults.is_byzantine(gateway);
+        let status = world.nodes[gateway].get_status(now);
+        match status.map(|status| status.refusal.filter(|_| !is_cheating)) {
             None => submission.last_failure = "the gateway is down".into(),
             _ if is_unresponsive => {
                 submission.last_failure = "the gateway does not answer".into();
@@ -140,7 +146,16 @@ impl<'a> Load<'a> {
                 submission.last_failure = refusal.reason.to_string()
             }
             Some(_) => {
-                self.sources.post_packet(world, index, gateway);
+                // It discards every second packet. The others keep its attacks on its lane going.
+                // A flood takes the lane over at the first block, and drops all later ones itself.
+                let post_count = self.post_counts.entry(gateway).or_default();
+                *post_count += usize::from(is_cheating);
+                let is_discarded = is_cheating
+                    && post_count.is_multiple_of(2)
+                    && faults.iter_kinds(gateway).all(|kind| kind != FaultKind::Flood);
+                if !is_discarded {
+                    self.sources.post_packet(world, index, gateway);
+                }
                 world.hardware.iter_mut().for_each(|hardware| hardware.count_submission(gateway));
                 submission.last_failure = "the packet got no receipt".into();
                 // The client connects to f+1 gateways when its budget ends.
@@ -160,10 +175,16 @@ impl<'a> Load<'a> {
     pub fn handle_response(
         &mut self,
         world: &mut World,
+        faults: &Faults,
         node: NodeIndex,
         id: RequestId,
         response: Response,
     ) -> Result<()> {
+        // A cheater lets the source wait for its timeout instead of refusing.
+        let is_receipt = matches!(response, Response::Submit(SubmitResponse::Saved(_)));
+        if faults.is_byzantine(node) && !is_receipt {
+            return Ok(());
+        }
         let index = self.sources.handle_response(world, node, id, response.clone())?;
         let Some(index) = index.filter(|index| self.unfinished.contains(index)) else {
             return Ok(());

@@ -160,7 +160,7 @@ pub fn run_scenario(
         world.run_until(world.now + STEP_INTERVAL, |world, node, action| {
             match action {
                 Action::Respond { id, response } => {
-                    load.handle_response(world, node, id, response)?
+                    load.handle_response(world, &faults, node, id, response)?
                 }
                 Action::Emit(event) if !faults.is_byzantine(node) => {
                     record_event(world, node, event, &mut records)
