@@ -7,6 +7,8 @@ pub enum CryptoError {
         "fault count {fault_count} is unsupported (layers per group: {layer_count}); use 1 (4 layers) or 2 (21 layers)"
     )]
     UnsupportedFaultCount { fault_count: usize, layer_count: String },
+    #[error("layer_order is {layer_order}; expected 1 to {}", crate::LayerLayout::LATEST_ORDER)]
+    UnsupportedLayerOrder { layer_order: u32 },
     #[error("signing_key is not an Ed25519 point of prime order")]
     InvalidSigningKey,
     #[error("the BLS public key is not a BLS12-381 G2 point of prime order")]

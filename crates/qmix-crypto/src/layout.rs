@@ -8,49 +8,74 @@ pub(crate) const ELEMENT_BYTES: usize = 32;
 pub(crate) const TAG_BYTES: usize = 16;
 
 /// For each layer in peeling order, the members that are not holders.
-const EXCLUDED_MEMBERS_ONE_FAULT: &[&[u8]] = &[&[0], &[1], &[2], &[3]];
-/// This order keeps the number of attestation delays in sequence low, also with members down. No
-/// member joins more than three times, so no link carries more than three fragments of a slice.
+type ExcludedMembers = &'static [&'static [u8]];
+
+const EXCLUDED_MEMBERS_ONE_FAULT: ExcludedMembers = &[&[0], &[1], &[2], &[3]];
+
+/// How a group takes a batch through its layers. A cascade keeps its plan for life, since its seeds
+/// are bound to the order.
+struct LayerPlan {
+    excluded_pairs: ExcludedMembers,
+}
+
+/// The plans of `layer_order` 1 and up. See `journal/layer-order.md`.
 #[rustfmt::skip]
-const EXCLUDED_MEMBERS_TWO_FAULTS: &[&[u8]] = &[
-    &[0, 1], &[0, 3], &[1, 3], &[1, 2], &[0, 2], &[0, 5], &[4, 5],
-    &[3, 5], &[3, 4], &[2, 4], &[2, 3], &[3, 6], &[2, 6], &[2, 5],
-    &[5, 6], &[1, 5], &[1, 6], &[1, 4], &[0, 4], &[4, 6], &[0, 6],
-];
-/// Member 5 joins four times in this order.
-#[rustfmt::skip]
-const EXCLUDED_MEMBERS_TWO_FAULTS_V1: &[&[u8]] = &[
-    &[2, 5], &[1, 5], &[1, 2], &[2, 4], &[1, 4], &[4, 5], &[0, 4],
-    &[0, 5], &[0, 2], &[2, 3], &[2, 6], &[3, 6], &[5, 6], &[3, 5],
-    &[3, 4], &[4, 6], &[0, 6], &[1, 6], &[0, 1], &[1, 3], &[0, 3],
+const PLANS: [LayerPlan; LayerLayout::LATEST_ORDER as usize] = [
+    // Member 5 joins four times.
+    LayerPlan {
+        excluded_pairs: &[
+            &[2, 5], &[1, 5], &[1, 2], &[2, 4], &[1, 4], &[4, 5], &[0, 4],
+            &[0, 5], &[0, 2], &[2, 3], &[2, 6], &[3, 6], &[5, 6], &[3, 5],
+            &[3, 4], &[4, 6], &[0, 6], &[1, 6], &[0, 1], &[1, 3], &[0, 3],
+        ],
+    },
+    // No member joins more than three times. Five paths carry three fragments of each slice.
+    LayerPlan {
+        excluded_pairs: &[
+            &[0, 1], &[0, 3], &[1, 3], &[1, 2], &[0, 2], &[0, 5], &[4, 5],
+            &[3, 5], &[3, 4], &[2, 4], &[2, 3], &[3, 6], &[2, 6], &[2, 5],
+            &[5, 6], &[1, 5], &[1, 6], &[1, 4], &[0, 4], &[4, 6], &[0, 6],
+        ],
+    },
+    // No path carries more than two fragments of a slice, which are one copy of it.
+    LayerPlan {
+        excluded_pairs: &[
+            &[0, 1], &[1, 4], &[2, 4], &[1, 2], &[1, 6], &[2, 6], &[0, 2],
+            &[0, 6], &[3, 6], &[3, 4], &[0, 4], &[0, 5], &[0, 3], &[3, 5],
+            &[1, 5], &[1, 3], &[2, 3], &[2, 5], &[5, 6], &[4, 6], &[4, 5],
+        ],
+    },
 ];
 
 /// The layers of a group of 3f+1 members: one for each set of f members, held by all the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LayerLayout {
-    excluded_members: &'static [&'static [u8]],
+    excluded_members: ExcludedMembers,
 }
 
 impl LayerLayout {
-    /// Supports a `fault_count` of 1 or 2.
+    /// The `layer_order` of new cascades.
+    pub const LATEST_ORDER: u32 = 3;
+
+    /// Returns the layout in [`Self::LATEST_ORDER`]. Supports a `fault_count` of 1 or 2.
     pub fn new(fault_count: usize) -> Result<Self, CryptoError> {
-        match fault_count {
-            1 => Ok(Self { excluded_members: EXCLUDED_MEMBERS_ONE_FAULT }),
-            2 => Ok(Self { excluded_members: EXCLUDED_MEMBERS_TWO_FAULTS }),
-            _ => Err(CryptoError::UnsupportedFaultCount {
-                fault_count,
-                layer_count: count_layers(fault_count)
-                    .map_or_else(|| "over 2^64".to_owned(), |count| count.to_string()),
-            }),
-        }
+        Self::with_order(fault_count, Self::LATEST_ORDER)
     }
 
-    /// Returns the same layers in the order of releases 0.1 and 0.2, to which their seeds are bound.
-    pub fn to_order_v1(self) -> Self {
-        match self.fault_count() {
-            2 => Self { excluded_members: EXCLUDED_MEMBERS_TWO_FAULTS_V1 },
-            _ => self,
-        }
+    /// Supports a `layer_order` from 1 to [`Self::LATEST_ORDER`].
+    pub fn with_order(fault_count: usize, layer_order: u32) -> Result<Self, CryptoError> {
+        let plan = PLANS.get((layer_order as usize).wrapping_sub(1));
+        let plan = plan.ok_or(CryptoError::UnsupportedLayerOrder { layer_order })?;
+        let excluded_members = match fault_count {
+            1 => EXCLUDED_MEMBERS_ONE_FAULT,
+            2 => plan.excluded_pairs,
+            _ => {
+                let layer_count = count_layers(fault_count)
+                    .map_or_else(|| "over 2^64".to_owned(), |count| count.to_string());
+                return Err(CryptoError::UnsupportedFaultCount { fault_count, layer_count });
+            }
+        };
+        Ok(Self { excluded_members })
     }
 
     pub fn fault_count(&self) -> usize {

@@ -4,8 +4,9 @@ use qmix_crypto::LayerLayout;
 
 #[test]
 fn every_set_of_faulty_members_is_excluded_from_exactly_one_layer() {
-    let [small, large] = [1, 2].map(|fault_count| LayerLayout::new(fault_count).unwrap());
-    for (fault_count, layout) in [(1, small), (2, large), (2, large.to_order_v1())] {
+    let orders = 1..=LayerLayout::LATEST_ORDER;
+    for (fault_count, order) in orders.flat_map(|order| [(1, order), (2, order)]) {
+        let layout = LayerLayout::with_order(fault_count, order).unwrap();
         let mut masks: Vec<u8> =
             (0..layout.layer_count()).map(|layer| layout.get_holder_mask(layer)).collect();
         masks.sort();
@@ -25,6 +26,22 @@ fn each_layer_has_one_joiner_and_no_member_joins_more_than_three_times() {
         join_counts[joiners.ilog2() as usize] += 1;
     }
     assert_eq!(join_counts.into_iter().max(), Some(3));
+}
+
+/// Stored seeds are bound to these orders, so none may ever change.
+#[test]
+fn orders_are_those_of_the_specification() {
+    let specification = include_str!("../../../docs/packet-format.md");
+    for order in 1..=LayerLayout::LATEST_ORDER {
+        let layout = LayerLayout::with_order(2, order).unwrap();
+        let format_pair = |layer| {
+            let members = (0..7).filter(|member| layout.get_holder_mask(layer) >> member & 1 == 0);
+            String::from_iter(members.map(|member| member.to_string()))
+        };
+        let pairs = Vec::from_iter((0..layout.layer_count()).map(format_pair));
+        let line = format!("layer_order {order}:  {}\n", pairs.join(" "));
+        assert!(specification.contains(&line), "{line}");
+    }
 }
 
 #[test]

@@ -12,7 +12,7 @@ use qmix_protocol::{BatchNumber, Epoch, MemberIndex, Message};
 use crate::group::{Group, MIN_BATCH_SIZE, Tip, convert_posted};
 
 /// The first step that members 0, 1 and 2 all attest.
-const STEP: usize = 7;
+const STEP: usize = 9;
 const OBJECT: ObjectId = ObjectId::Batch(BatchNumber(1), Part::Step { step: STEP as u8, slice: 0 });
 
 struct Outcome {

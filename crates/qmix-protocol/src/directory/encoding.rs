@@ -151,6 +151,10 @@ fn collect_implied_values() -> BTreeMap<String, u32> {
     collect_named_values(&Parameters { layer_order: 1, ..Parameters::default() })
 }
 
+/// The name under which a `layer_order` above 2 is stored. Releases 0.3 and 0.4 refuse a directory
+/// with such a `layer_order`, although only the members of that cascade need it.
+const LATER_LAYER_ORDER_NAME: &str = "later_layer_order";
+
 /// Members are numbered through all groups, entry group first.
 fn format_bandwidth_name(member_index: usize) -> String {
     format!("bandwidth_mbit.{member_index}")
@@ -167,6 +171,10 @@ fn collect_stored_values(
     let implied_values = collect_implied_values();
     let mut values = collect_named_values(&cascade.parameters);
     values.retain(|name, value| *value != implied_values[name]);
+    if cascade.parameters.layer_order > 2 {
+        let order = values.remove("layer_order");
+        values.extend(order.map(|order| (LATER_LAYER_ORDER_NAME.into(), order)));
+    }
     for (index, relay) in cascade.iter_members().enumerate() {
         values.extend(relay.bandwidth_mbit.map(|mbit| (format_bandwidth_name(index), mbit.get())));
     }
@@ -182,6 +190,9 @@ fn take_stored_values(cascade: &mut Cascade, values: &mut BTreeMap<String, u32>)
     let implied_values = collect_implied_values();
     for (name, field) in cascade.parameters.list_named_fields() {
         *field = values.remove(name).unwrap_or(implied_values[name]);
+    }
+    if let Some(order) = values.remove(LATER_LAYER_ORDER_NAME) {
+        cascade.parameters.layer_order = order;
     }
     for (index, relay) in cascade.groups.iter_mut().flatten().enumerate() {
         relay.bandwidth_mbit =

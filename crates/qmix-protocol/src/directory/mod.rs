@@ -15,7 +15,7 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qmix_crypto::{CryptoError, Digest, MailboxPublicKey, PublicIdentity};
+use qmix_crypto::{CryptoError, Digest, LayerLayout, MailboxPublicKey, PublicIdentity};
 use serde::{Deserialize, Serialize};
 
 pub use authorities::{Authorities, AuthorityKey, AuthoritySet};
@@ -178,9 +178,8 @@ impl Cascade {
         let build = |(group, members): (u8, &Vec<RelayDescriptor>)| {
             let identities = members.iter().map(|member| member.identity.clone()).collect();
             let mut committee = Committee::new(network, self.id, GroupIndex(group), identities)?;
-            if self.parameters.layer_order == 1 {
-                committee.layout = committee.layout.to_order_v1();
-            }
+            committee.layout =
+                LayerLayout::with_order(committee.fault_count(), self.parameters.layer_order)?;
             Ok(Arc::new(committee))
         };
         (0..).zip(&self.groups).map(build).collect()

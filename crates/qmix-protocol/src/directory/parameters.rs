@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use qmix_crypto::LayerLayout;
 use serde::{Deserialize, Serialize};
 
 /// The default values are the production parameters.
@@ -47,7 +48,7 @@ pub struct Parameters {
     /// Like `page_interval_ms`, for a page that connects through a proxy.
     #[borsh(skip)]
     pub proxy_page_interval_ms: u32,
-    /// The version of the assignment of layers to members: 2, or 1 in cascades from before 0.3.
+    /// Selects the plan of [`LayerLayout::with_order`].
     #[borsh(skip)]
     pub layer_order: u32,
 }
@@ -69,7 +70,7 @@ impl Default for Parameters {
             rate_override: 0,
             page_interval_ms: 1250,
             proxy_page_interval_ms: 800,
-            layer_order: 2,
+            layer_order: LayerLayout::LATEST_ORDER,
         }
     }
 }

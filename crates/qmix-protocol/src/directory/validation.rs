@@ -91,8 +91,8 @@ impl Parameters {
             let range = 500..=Self::MAX_PAGE_INTERVAL_MS;
             require!(range.contains(&value), "parameter {name} is {value}; expected {range:?}");
         }
-        let order = self.layer_order;
-        require!(matches!(order, 1 | 2), "parameter layer_order is {order}; expected 1 or 2");
+        LayerLayout::with_order(1, self.layer_order)
+            .map_err(|error| format!("parameter {error}"))?;
         let (batch_size, backlog) = (self.min_batch_size, self.max_lane_backlog);
         require!(
             (1..=MAX_MIN_BATCH_SIZE).contains(&batch_size),

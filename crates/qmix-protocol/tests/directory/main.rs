@@ -110,16 +110,37 @@ fn cascade_of_a_released_format_keeps_its_layer_order() {
         Vec::from_iter(committees[0].iter_joins(qmix_protocol::MemberIndex(5)))
     };
     assert_eq!(list_joins(released.cascades[0].parameters.clone()), [2, 6, 8, 14]);
-    assert_eq!(list_joins(Parameters::default()), [8, 16]);
+    assert_eq!(list_joins(Parameters { layer_order: 2, ..Parameters::default() }), [8, 16]);
+    assert_eq!(list_joins(Parameters::default()), [12, 15, 19]);
 
     let mut successor = Directory { version: 6, ..released.clone() };
     successor.cascades[0].parameters = Parameters::default();
     let encoded = SignedDirectory::new(successor.clone()).encode();
     assert_eq!(*SignedDirectory::decode(&encoded).unwrap().get_unverified(), successor);
+    // Releases 0.3 and 0.4 refuse order 3 under this name, which follows its length.
+    assert!(!encoded.windows(15).any(|bytes| bytes == b"\x0b\0\0\0layer_order"));
     let error = released.validate_successor(&successor).unwrap_err();
     assert!(error.to_string().contains("changed its parameters"), "{error}");
-    successor.cascades[0].parameters.layer_order = 3;
-    assert!(successor.validate().unwrap_err().to_string().contains("layer_order is 3"));
+    successor.cascades[0].parameters.layer_order = 4;
+    assert!(successor.validate().unwrap_err().to_string().contains("layer_order is 4"));
+}
+
+#[test]
+fn no_path_of_a_new_cascade_carries_more_than_two_fragments_of_a_slice() {
+    let count_fragments = |layer_order| {
+        let parameters = Parameters { layer_order, ..Parameters::default() };
+        let groups = vec![(0..7).map(build_relay).collect()];
+        let cascade = Cascade { parameters, groups, ..build_directory().cascades.remove(0) };
+        let committee = cascade.build_committees(Default::default()).unwrap().remove(0);
+        let mut counts = [[0; 7]; 7];
+        for step in 1..committee.layout.layer_count() {
+            for sender in committee.get_shard_senders(step).iter() {
+                counts[sender.index()][committee.get_joiner(step).unwrap().index()] += 1;
+            }
+        }
+        counts.into_iter().flatten().max()
+    };
+    assert_eq!([2, Parameters::default().layer_order].map(count_fragments), [Some(3), Some(2)]);
 }
 
 #[test]

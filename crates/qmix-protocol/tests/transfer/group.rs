@@ -83,7 +83,7 @@ impl Group {
         let network = Digest::default();
         let committee = Committee::new(network, CascadeId(0), GroupIndex(0), identities);
         let mut committee = committee.unwrap();
-        committee.layout = committee.layout.to_order_v1();
+        committee.layout = LayerLayout::with_order(2, 1).unwrap();
         let committee = Arc::new(committee);
         let directory = Directory { network, version: 1, bucket_count: 1, ..Directory::default() };
         let build_node = |(index, secret)| {

@@ -19,7 +19,7 @@ pub use cascades::{
     find_cascade, find_member_cascade, remove_cascade, replace_member, set_cascade_state,
     split_into_cascades, update_relay,
 };
-pub use descriptor::{read_descriptor, write_descriptor};
+pub use descriptor::{DescriptorFile, read_descriptor, write_descriptor};
 pub use drain::{check_cascade_is_drained, remove_published_cascade};
 pub use mailboxes::{
     add_mailbox, add_mailboxes, close_mailbox, import_mailboxes, replace_mailbox_key,

@@ -7,6 +7,7 @@ mod bandwidth;
 mod buckets;
 mod fixture;
 mod key_retirement;
+mod layer_order;
 mod live_network;
 mod mailboxes;
 mod mirrors;

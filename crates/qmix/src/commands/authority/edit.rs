@@ -5,12 +5,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use qmix_client::files::read_toml;
 use qmix_protocol::CascadeId;
-use qmix_protocol::directory::{Cascade, CascadeState, Parameters, RelayDescriptor};
+use qmix_protocol::directory::{Cascade, CascadeState, Parameters};
 use rayon::prelude::*;
 
 use super::keys::KeysCommand;
 use super::mailbox::{BucketArguments, MailboxCommand};
-use crate::authority::{self, Draft, Workspace, find_cascade, read_descriptor};
+use crate::authority::{self, DescriptorFile, Draft, Workspace, find_cascade, read_descriptor};
 use crate::commands::status::query_relays;
 
 #[derive(Debug, clap::Subcommand)]
@@ -159,17 +159,25 @@ impl CascadeArguments {
         }
         let results: Vec<_> = self.descriptors.par_iter().map(|path| read_member(path)).collect();
         // A parallel collection into `Result` would report an arbitrary error instead of the first.
-        let relays: Vec<_> = results.into_iter().collect::<Result<_, _>>()?;
+        let files: Vec<_> = results.into_iter().collect::<Result<_, _>>()?;
+        let relays = Vec::from_iter(files.iter().map(|file| file.relay.clone()));
         let mut advice = Vec::new();
         for groups in
             authority::split_into_cascades(&relays, self.groups.into(), self.group_size.into())?
         {
             let id = draft.add_cascade(groups, parameters.clone(), state);
             let cascade = find_cascade(&mut draft.directory, id)?;
-            // A descriptor without a bandwidth is from a release that ignores `layer_order` and binds
-            // its seeds to order 1. With another value, the cascade would stop at its upgrade.
-            if cascade.iter_members().any(|relay| relay.bandwidth_mbit.is_none()) {
-                cascade.parameters.layer_order = 1;
+            let members =
+                files.iter().filter(|file| cascade.iter_members().any(|item| *item == file.relay));
+            if let Some(oldest) = members.min_by_key(|file| file.get_max_layer_order())
+                && oldest.get_max_layer_order() < parameters.layer_order
+            {
+                let order = oldest.get_max_layer_order();
+                cascade.parameters.layer_order = order;
+                advice.push(format!(
+                    "Cascade {id} gets the slower layer_order {order}: {}.",
+                    describe_outdated_descriptor(oldest)
+                ));
             }
             advice.extend(authority::set_admission_rate(cascade, rate)?);
         }
@@ -178,10 +186,18 @@ impl CascadeArguments {
 }
 
 /// Reads the descriptor of a relay that is to be a member.
-fn read_member(path: &Path) -> Result<RelayDescriptor> {
-    let relay = read_descriptor(path)?;
-    authority::check_min_bandwidth(&relay).with_context(|| path.display().to_string())?;
-    Ok(relay)
+fn read_member(path: &Path) -> Result<DescriptorFile> {
+    let file = read_descriptor(path)?;
+    authority::check_min_bandwidth(&file.relay).with_context(|| path.display().to_string())?;
+    Ok(file)
+}
+
+fn describe_outdated_descriptor(file: &DescriptorFile) -> String {
+    format!(
+        "the descriptor of {:?} is from an earlier release; once its operator has upgraded, \
+         `qmix relay set-bandwidth` writes a new one",
+        file.relay.name
+    )
 }
 
 impl CascadeCommand {
@@ -258,8 +274,13 @@ impl MemberCommand {
                     || authority::find_member_cascade(&draft.directory, &name),
                     |id| Ok(CascadeId(id)),
                 )?;
-                let (new, advice) =
-                    authority::replace_member(draft, old, &name, read_member(&descriptor)?)?;
+                let file = read_member(&descriptor)?;
+                let order = find_cascade(&mut draft.directory, old)?.parameters.layer_order;
+                if file.get_max_layer_order() < order {
+                    let reason = describe_outdated_descriptor(&file);
+                    bail!("cascade {old} has layer_order {order}, and {reason}");
+                }
+                let (new, advice) = authority::replace_member(draft, old, &name, file.relay)?;
                 let steps = format!(
                     "Sign and publish. When `qmix status` shows cascade {new} as healthy, run \
                      `qmix authority cascade activate {new}` and `qmix authority cascade drain {old}`."
@@ -267,7 +288,7 @@ impl MemberCommand {
                 Ok(advice.into_iter().chain([steps]).collect())
             }
             Self::Update { descriptor } => {
-                authority::update_relay(&mut draft.directory, &read_member(&descriptor)?)
+                authority::update_relay(&mut draft.directory, &read_member(&descriptor)?.relay)
             }
         }
     }

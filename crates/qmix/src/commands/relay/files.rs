@@ -27,7 +27,7 @@ impl RelayFiles {
         let (config_path, descriptor_path) =
             (directory.join(CONFIG_FILE), directory.join(DESCRIPTOR_FILE));
         let config = RelayFile::load(&config_path)?.config;
-        let descriptor = read_descriptor(&descriptor_path)?;
+        let descriptor = read_descriptor(&descriptor_path)?.relay;
         ensure!(
             read_identity_file(&config.identity_key_file)?.get_public() == descriptor.identity,
             "{} does not belong to {}",
