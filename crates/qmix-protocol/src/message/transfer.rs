@@ -1,5 +1,6 @@
 //! The objects that members transfer, and the messages that carry them.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -27,8 +28,8 @@ pub enum ObjectId {
     Batch(BatchNumber, Part),
 }
 
-/// Earlier steps sort first, because more of the batch's path is behind them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+/// Parts sort in the order in which their receivers need them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Part {
     /// The sorted hashes of the filtered input.
     Hashes,
@@ -40,6 +41,33 @@ pub enum Part {
     Output,
     /// The encrypted output of the sender's group, for the next group.
     Handoff,
+}
+
+impl Part {
+    /// The slices pass through the layers as a pipeline, in which slice `s` is due at a step when
+    /// slice 0 is `s` steps further. Sorting by step alone would keep every later join idle until
+    /// all slices have passed the earlier ones. See `journal/layer-order.md`.
+    fn compute_sort_key(self) -> (u8, u16, u8) {
+        match self {
+            Self::Hashes => (0, 0, 0),
+            Self::Input => (1, 0, 0),
+            Self::Step { step, slice } => (2, u16::from(step) + u16::from(slice), step),
+            Self::Output => (3, 0, 0),
+            Self::Handoff => (4, 0, 0),
+        }
+    }
+}
+
+impl Ord for Part {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.compute_sort_key().cmp(&other.compute_sort_key())
+    }
+}
+
+impl PartialOrd for Part {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -162,6 +162,18 @@ mod tests {
     }
 
     #[test]
+    fn shards_of_a_batch_leave_in_the_order_of_step_plus_slice() {
+        let queue = SendQueue::new(usize::MAX);
+        for (index, (step, slice)) in (0..).zip([(1, 0), (1, 7), (3, 0), (3, 7), (9, 0)]) {
+            let object = ObjectId::Batch(BatchNumber(1), Part::Step { step, slice });
+            let (bytes, is_repeat) = (vec![0].into(), false);
+            let message = transfer::Message::Shard { object, index, bytes, is_repeat }.into();
+            assert!(queue.push_message(QueuedMessage { message, encoded_length: 100 }));
+        }
+        assert_eq!(drain_shards(&queue), [0, 2, 1, 4, 3].map(|index| Some((1, index))));
+    }
+
+    #[test]
     fn repeats_are_queued_once_and_take_no_capacity() {
         let queue = SendQueue::new(count_bytes(&build_shard(0, 0)));
         for (batch, index) in [(1, 0), (1, 1), (2, 0), (1, 0), (1, 1)] {
