@@ -129,3 +129,7 @@ The slowest tip at 3,000 tips/s on 1,000 Mbit/s with 300 ms on every link, at `-
 | 0 and 1 | 25.9 / 34.2 s | 30.1 / 40.9 s |
 | 2 and 3 | 31.0 / 38.4 s | 37.2 / 52.8 s |
 | 2 and 5 | 31.0 / 39.1 s | 37.1 / 45.2 s |
+
+One test changed its result. On 0.4 cores with two stalling members, a known issue, the slowest tip went from 33 s to between 70 and 75 s in three seeds, and the saved tips
+from about 17,900 to 15,100. Half of the sources now end as pending instead of refused. My explanation, which I did not isolate: each keeps posting to the honest gateways,
+and those posts take the processor time that the layers lack. The shortfall in saved tips is now a known issue with its own test.
