@@ -1,10 +1,9 @@
 //! One HTTPS connection to one relay.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -16,7 +15,7 @@ use qmix_protocol::CascadeId;
 use qmix_protocol::api::Health;
 use qmix_protocol::context::encode;
 use qmix_protocol::directory::RelayDescriptor;
-use qmix_protocol::packet_format::POSTED_FORMAT_VERSION;
+pub use qmix_source_core::{HealthList, format_health_path};
 use rustls::{AlertDescription, CertificateError};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt};
@@ -33,15 +32,6 @@ use crate::tls;
 /// Upper bound on the body of an error response.
 const MAX_ERROR_BYTES: usize = 4096;
 const RECEIVE_BUFFER_BYTES: u32 = 4 << 20;
-
-/// The health of each cascade whose entry group has a relay.
-pub type HealthList = BTreeMap<CascadeId, Health>;
-
-/// Returns the path and query of a health request for a packet with or without a stamp.
-pub fn format_health_path(cascade: CascadeId, is_stamped: bool) -> String {
-    let route = if is_stamped { "stamped-health" } else { "health" };
-    format!("/v1/cascades/{cascade}/{route}?packet_format={POSTED_FORMAT_VERSION}")
-}
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConnectionError {
@@ -81,9 +71,7 @@ impl From<hyper::Error> for ConnectionError {
 pub struct Connection {
     sender: SendRequest<Full<Bytes>>,
     task: JoinHandle<hyper::Result<()>>,
-    health_list: HealthList,
-    /// The start of the TLS handshake, which every answer follows. It excludes the wait for a Tor circuit.
-    pub(crate) handshake_time: SystemTime,
+    pub(crate) health_list: HealthList,
 }
 
 impl Connection {
@@ -127,7 +115,6 @@ impl Connection {
         relay: &RelayDescriptor,
         options: ConnectOptions,
     ) -> Result<Self, ConnectionError> {
-        let handshake_time = SystemTime::now();
         let mut stream = start_tls(socket, relay, options).await?;
         let classify_error = |cause| classify_handshake_error(&relay.public_address, cause);
         let health_list = match stream.get_ref().1.alpn_protocol() {
@@ -135,7 +122,7 @@ impl Connection {
             None => HealthList::new(),
         };
         let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
-        Ok(Self { sender, task: tokio::spawn(connection), health_list, handshake_time })
+        Ok(Self { sender, task: tokio::spawn(connection), health_list })
     }
 
     /// Removes and returns the health answer for `cascade` that came with the handshake.

@@ -12,17 +12,13 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use qmix_crypto::Digest;
 use qmix_protocol::directory::{Directory, DirectoryError, MAX_DIRECTORY_BYTES, SignedDirectory};
+pub use qmix_source_core::{RELAY_FILE_PATH, RELAY_VERSION_PATH};
 use tokio::sync::watch;
 
 use crate::config::{ClientConfig, DirectoryLocation};
 use crate::files::{FileError, read_bytes, write_public_file};
 use download::download_with_progress;
 use hedging::{HedgedDownloads, SharedProgress};
-
-/// The path at which every relay serves its directory file, and accepts a newer one.
-pub const RELAY_FILE_PATH: &str = "/v1/directory";
-/// The path at which every relay serves the version of that file.
-pub const RELAY_VERSION_PATH: &str = "/v1/directory/version";
 
 /// Time after which another mirror is asked. Several fit in the time for which a source waits.
 const DIRECT_HEDGE_DELAY: Duration = Duration::from_secs(1);

@@ -17,13 +17,12 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant, SystemTime};
 
 use qmix_crypto::Digest;
-use qmix_protocol::directory::fold_name;
+use qmix_source_core::{EntryName, Fingerprint};
 
 use super::outbox_entry::{
-    ATTEMPT_EXTENSION, EntryName, OutboxEntry, PROBE_EXTENSION, remove_side_files,
-    reset_access_time, reset_file_times,
+    ATTEMPT_EXTENSION, OutboxEntry, PROBE_EXTENSION, remove_side_files, reset_access_time,
+    reset_file_times,
 };
-use super::sealed::Fingerprint;
 use super::{FIRST_ATTEMPT_DURATION, InputError, Outbox, SendError, Tip};
 use crate::files::{FileError, is_file_at_path};
 
@@ -60,7 +59,10 @@ impl SendAttempt {
                 }
             }
         };
-        let responder = Some((sender, thread::spawn(answer_probes)));
+        let thread = thread::Builder::new().spawn(answer_probes).map_err(|cause| {
+            FileError::invalid(outbox.path(), format!("cannot start a thread: {cause}"))
+        })?;
+        let responder = Some((sender, thread));
         let attempt = Self { outbox: outbox.clone(), entry, responder };
         write_file(outbox, attempt.entry.name, ATTEMPT_EXTENSION, b"")?;
         Ok(attempt)
@@ -69,9 +71,10 @@ impl SendAttempt {
     /// Records that the command sends `tip`. Fails if another command may have the same tip, and is
     /// suspended or has run for `FIRST_ATTEMPT_DURATION`. Blocks for up to `PROBE_TIMEOUT`.
     pub fn register_tip(&self, tip: &Tip) -> Result<(), SendError> {
-        let tip = fold_mailbox(tip);
+        let tip = tip.fold_mailbox();
         if self.outbox.keeps_text() {
-            let content = serde_json::to_vec(&Fingerprint::new(&tip)).expect("keys are strings");
+            let content = serde_json::to_vec(&Fingerprint::new(&mut rand::rng(), &tip))
+                .expect("keys are strings");
             write_file(&self.outbox, self.entry.name, ATTEMPT_EXTENSION, &content)?;
         }
         let mut attempts = list_attempts(&self.outbox)?;
@@ -98,7 +101,7 @@ fn answer_probe(path: &Path, is_slow: bool) -> bool {
 
 /// Like [`SendAttempt::register_tip`], for a page, which refuses the copy of any running command.
 pub(super) fn check_no_attempt(outbox: &Outbox, tip: &Tip) -> Result<(), SendError> {
-    let (tip, attempts) = (fold_mailbox(tip), list_attempts(outbox)?);
+    let (tip, attempts) = (tip.fold_mailbox(), list_attempts(outbox)?);
     for (name, fingerprint) in &attempts {
         if fingerprint.as_ref().is_some_and(|item| item.recover_id(&tip).is_some())
             && is_running(outbox, *name)?
@@ -149,11 +152,6 @@ fn write_file(
     let result = file.and_then(|mut file| file.write_all(content).map(|()| file));
     outbox.hide_file_times(&path);
     result.map_err(|cause| FileError::Write { path, cause })
-}
-
-/// A command registers the mailbox's name as it was typed, before it has a directory.
-pub(super) fn fold_mailbox(tip: &Tip) -> Tip {
-    tip.clone().with_mailbox(&fold_name(&tip.mailbox))
 }
 
 /// Removes the files of a command that has ended.

@@ -1,4 +1,4 @@
-//! Sending tips. `docs/protocol.md` specifies the exchange with the entry group.
+//! Sending tips: the outbox, and the driver of `qmix-source-core`, which has the rules.
 //!
 //! A [`Source`] checks a random active cascade, builds a packet, and posts the same bytes to one
 //! entry member after another until it holds a verified receipt. Only the packet's encrypted
@@ -31,92 +31,54 @@
 //! ```
 
 mod attempt;
-mod builder;
-mod cascade_history;
-mod clock;
-mod congestion;
-mod entry_file;
-mod epoch;
-mod error;
-mod failures;
-mod health;
-mod inclusion;
-mod jobs;
-mod mirror;
-mod network;
+mod driver;
 mod outbox;
 mod outbox_entry;
-mod pacing;
-mod passphrase;
-mod post;
 mod scheduler;
-mod sealed;
-mod selection;
-mod settlement;
-mod submission;
 mod thread;
-mod timing;
-mod tip;
-mod tracing_risk;
 
 use std::net::IpAddr;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use qmix_protocol::CascadeId;
 use qmix_protocol::directory::Directory;
-use qmix_protocol::{CascadeId, MemberIndex};
-use tokio::time::{Instant, sleep};
+use qmix_source_core::{EntryUse, EpochEvidence, OpenError, OpenOptions, SourceCore, Submission};
+use tokio::time::sleep;
 
 pub use attempt::SendAttempt;
-pub use clock::get_unix_minute;
-pub use epoch::VerifiedEpoch;
-pub use error::{InputError, RefusalError, SendError};
-pub use jobs::{SchedulerStatus, TipState, TipStatus};
+pub use driver::get_unix_minute;
 pub use outbox::{ClaimedEntry, ForeignEntry, Outbox, OutboxScan, TipClaim, UnclaimedTip};
-pub use pacing::{CoverMode, Pacing};
-pub use passphrase::{Passphrase, PassphraseError};
+pub use qmix_source_core::{
+    ContentKind, CoverMode, InputError, MAX_TEXT_BYTES, Pacing, Packet, Passphrase,
+    PassphraseError, RefusalError, Saved, SchedulerStatus, SendError, Timing, Tip, TipIdentifiers,
+    TipState, TipStatus, TracingRisk, VerifiedEpoch,
+};
 pub use scheduler::Scheduler;
-pub use submission::{ContentKind, Packet, Saved};
 pub use thread::Thread;
-pub use timing::Timing;
-pub use tip::{MAX_TEXT_BYTES, Tip, TipIdentifiers};
-pub use tracing_risk::TracingRisk;
 
 use crate::config::ClientConfig;
-use crate::connection::{ConnectOptions, Connection, ConnectionError, connect_socket};
 use crate::directory::LoadError;
-use crate::stamp::DEFAULT_HASH_COUNT;
-use mirror::Mirror;
-use network::{CascadeView, Network};
+use crate::files::FileError;
+use driver::{Driver, create_rng};
 use outbox_entry::OutboxEntry;
-use submission::Submission;
-
-/// Upper bound on a gateway's response. The longest is a health answer with eight groups' keys.
-const MAX_RESPONSE_BYTES: usize = 16 << 10;
 
 /// An equal tip that is sent after this time without a receipt is a repetition.
 const FIRST_ATTEMPT_DURATION: Duration = Duration::from_secs(9);
 
-type ReceiptHandler = Arc<dyn Fn(&Saved) + Send + Sync>;
+impl From<FileError> for SendError {
+    fn from(error: FileError) -> Self {
+        Self::Outbox(error.into())
+    }
+}
 
 /// A client for one network. Clones share the directory and the caches of verified certificates,
 /// but never a connection.
 #[derive(Clone)]
 pub struct Source {
-    network: Arc<Network>,
-    proxy: Option<Arc<str>>,
-    local_address: Option<IpAddr>,
-    timing: Timing,
-    stamp_hash_count: u32,
-    has_posted: Arc<AtomicBool>,
-    connection_count: Arc<AtomicU64>,
-    /// The start of the last search of all mirrors.
-    search_time: Arc<Mutex<Option<Instant>>>,
-    requires_votes: bool,
-    /// The offers of recent health checks count as those votes.
-    reuses_votes: bool,
-    report_receipt: ReceiptHandler,
+    core: SourceCore,
+    driver: Driver,
 }
 
 impl Source {
@@ -145,94 +107,108 @@ impl Source {
     /// Returns a clone that opens the connections of a new process, and counts them from 0. This is for
     /// load generators. It still shares the directory and the verified certificates.
     pub fn clone_as_new_process(&self) -> Self {
-        let (has_posted, connection_count, search_time) = Default::default();
-        Self { has_posted, connection_count, search_time, ..self.clone() }
+        let mut driver = self.driver.clone();
+        driver.connection_count = Arc::default();
+        Self { core: self.core.clone_as_new_process(), driver }
     }
 
     async fn open_with(
         config: &ClientConfig,
         late_timeout: Option<Duration>,
     ) -> Result<Self, LoadError> {
-        let proxy = config.proxy.as_deref().map(Arc::from);
-        let timing = if proxy.is_some() { Timing::PROXIED } else { Timing::DIRECT };
-        let network = Arc::new(Network::load(Mirror::new(config), late_timeout).await?);
-        Ok(Self {
-            network,
-            proxy,
-            local_address: None,
-            timing,
-            stamp_hash_count: DEFAULT_HASH_COUNT,
-            has_posted: Arc::default(),
-            connection_count: Arc::default(),
-            search_time: Arc::default(),
-            requires_votes: false,
-            reuses_votes: false,
-            report_receipt: Arc::new(|_| ()),
-        })
+        let driver = Driver::new(config);
+        let options = OpenOptions {
+            has_proxy: config.proxy.is_some(),
+            is_mirror_remote: driver.mirror.is_remote,
+            cached_directory: driver.mirror.loader.load_cache(),
+            late_timeout,
+        };
+        let cause = match driver.run_query(SourceCore::open(create_rng(), options)).await {
+            Ok(core) => return Ok(Self { core, driver }),
+            Err(OpenError::Load(error)) => {
+                return Err(*error.downcast().expect("the loader failed"));
+            }
+            Err(error @ OpenError::Timeout(_)) => error.to_string(),
+            Err(error @ OpenError::Late(_)) if driver.mirror.loader.has_cache() => {
+                format!("{error}; the directory is cached now, so run the command again later")
+            }
+            Err(error @ OpenError::Late(_)) => format!(
+                "{error}; set `cache` in client.toml to a writable file, and run the command twice"
+            ),
+        };
+        Err(LoadError::Download { url: config.directory.to_string(), cause })
     }
 
     /// Makes direct connections originate from `local_address`.
-    pub fn with_local_address(self, local_address: IpAddr) -> Self {
-        Self { local_address: Some(local_address), ..self }
+    pub fn with_local_address(mut self, local_address: IpAddr) -> Self {
+        self.driver.local_address = Some(local_address);
+        self
     }
 
-    pub fn with_timing(self, timing: Timing) -> Self {
-        Self { timing, ..self }
+    pub fn with_timing(mut self, timing: Timing) -> Self {
+        self.core.timing = timing;
+        self
     }
 
     /// Sets the proof of work for each post to an overloaded cascade. With 0, such a cascade refuses
     /// the tip. This is for load generators: gateways can tell a source with another count apart.
-    pub fn with_stamp_hash_count(self, stamp_hash_count: u32) -> Self {
-        Self { stamp_hash_count, ..self }
+    pub fn with_stamp_hash_count(mut self, stamp_hash_count: u32) -> Self {
+        self.core.stamp_hash_count = stamp_hash_count;
+        self
     }
 
     /// Posts only after f+1 members accept. A Byzantine gateway can otherwise deny an outage, which
     /// leaves the packet pending until its end, conceal a directory version, or offer a forgotten epoch
     /// to a clock that is behind. A [`Scheduler`] always requires votes.
-    pub fn with_required_votes(self) -> Self {
-        Self { requires_votes: true, ..self }
+    pub fn with_required_votes(mut self) -> Self {
+        self.core.requires_votes = true;
+        self
     }
 
     /// Makes [`Self::send_claim`] and [`Self::resume`] call `handler` with their result before they
     /// remove the entry. A process that is killed in between has then either reported the tip, or
     /// left an entry that its repetition continues.
-    pub fn with_receipt_handler(self, handler: impl Fn(&Saved) + Send + Sync + 'static) -> Self {
-        Self { report_receipt: Arc::new(handler), ..self }
+    pub fn with_receipt_handler(
+        mut self,
+        handler: impl Fn(&Saved) + Send + Sync + 'static,
+    ) -> Self {
+        self.driver.report_receipt = Arc::new(handler);
+        self
     }
 
     pub fn get_directory(&self) -> Arc<Directory> {
-        self.network.get_view().directory.clone()
+        self.core.get_directory()
     }
 
     /// Returns the address of the SOCKS5 proxy that carries every connection, if there is one.
     pub fn get_proxy(&self) -> Option<&str> {
-        self.proxy.as_deref()
+        self.driver.proxy.as_deref()
     }
 
     /// Returns by how much the system clock is ahead of the relays, or 0 if it is close to them.
     pub fn get_clock_error_minutes(&self) -> i64 {
-        self.network.clock.get_error_minutes()
+        self.core.get_clock_error_minutes()
     }
 
     /// Returns whether this source or a clone may have posted a packet, except in
     /// [`Self::resume_in_background`]. Unlike the result of a tip, that does not depend on the recipient.
     pub fn has_posted(&self) -> bool {
-        self.has_posted.load(Ordering::Relaxed)
+        self.core.has_posted()
     }
 
     /// Returns the number of TLS handshakes with entry members that this source and its clones began.
     pub fn get_connection_count(&self) -> u64 {
-        self.connection_count.load(Ordering::Relaxed)
+        self.driver.connection_count.load(Ordering::Relaxed)
     }
 
     /// Waits for a directory download that continues in the background, so that it is cached.
     pub async fn wait_for_mirror(&self) {
-        self.network.mirror.wait_for_download().await;
+        self.driver.mirror.wait_for_download().await;
     }
 
     /// Sends `tip` without an outbox.
     pub async fn send(&self, tip: Tip, timeout: Duration) -> Result<Saved, SendError> {
-        self.submit(&mut Submission::from_tip(tip), None, sleep(timeout)).await
+        self.submit(Submission::from_tip(tip), timeout).await
     }
 
     /// Sends `tip` and keeps its packet in `outbox` until there is a receipt, or until `stop`
@@ -252,39 +228,23 @@ impl Source {
         claim: TipClaim,
         stop: impl Future<Output = ()>,
     ) -> Result<Saved, SendError> {
-        let (packet, requires_proxy, entry) = match claim {
-            TipClaim::New(claim) => return self.send_new_entry(claim, stop).await,
-            TipClaim::Pending { claim, .. } => return self.resume(claim, stop).await,
-            TipClaim::Locked { packet, requires_proxy, entry, .. } => {
-                (packet, requires_proxy, entry)
+        match claim {
+            TipClaim::New(claim) => self.send_new_entry(claim, stop).await,
+            TipClaim::Pending { claim, .. } => self.resume(claim, stop).await,
+            TipClaim::Locked { entry, .. } => {
+                let task = self.core.start_foreign_packet(create_rng(), entry.submission.clone());
+                let saved = self.driver.run_task(task, None, stop).await?;
+                if let Err(error) = entry.mark_reported() {
+                    tracing::warn!("the outbox was not updated: {error}");
+                }
+                Ok(saved)
             }
-        };
-        let entry_identities = entry.entry_identities.clone();
-        let mut submission = Submission {
-            packet: Some(packet.clone()),
-            requires_proxy,
-            entry_identities,
-            directory_version: entry.directory_version,
-            ..Submission::default()
-        };
-        let result = self.submit_with(&mut submission, None, true, stop).await;
-        if result.is_ok()
-            && let Err(error) = entry.mark_reported()
-        {
-            tracing::warn!("the outbox was not updated: {error}");
         }
-        result.map_err(|error| match error {
-            SendError::Excluded => {
-                SendError::Pending { packet, reason: "another qmix process is sending it".into() }
-            }
-            error => error,
-        })
     }
 
-    /// Keeps the entry only if a packet of it may have been posted.
     async fn send_new_entry(
         &self,
-        mut claim: ClaimedEntry,
+        claim: ClaimedEntry,
         stop: impl Future<Output = ()>,
     ) -> Result<Saved, SendError> {
         let entry = claim.entry.clone();
@@ -293,100 +253,50 @@ impl Source {
             entry.mark_pending().await;
             std::future::pending().await
         };
-        let result = tokio::select! {
-            result = self.continue_entry(&mut claim, true, stop) => result,
+        tokio::select! {
+            result = self.send_entry(claim, EntryUse::New, stop) => result,
             result = mark_pending => result,
-        };
-        if result.is_err() && claim.submission.packet.is_none() {
-            entry.remove().await?;
         }
-        result
     }
 
     /// Sends an entry of an outbox, and removes it once it is saved or can never be delivered. The
     /// caller must report the result to the user.
     pub async fn resume(
         &self,
-        mut claim: ClaimedEntry,
+        claim: ClaimedEntry,
         stop: impl Future<Output = ()>,
     ) -> Result<Saved, SendError> {
-        let result = self.continue_entry(&mut claim, true, stop).await;
-        let is_repeated = claim.submission.sealed.is_some_and(|sealed| sealed.recipient.is_some());
-        match result {
-            // A directory that listed the mailbox is newer than this source's.
-            Err(SendError::Input(InputError::UnknownMailbox { .. })) => {
-                return Err(RefusalError::RecipientNotListed.into());
-            }
-            Err(SendError::Input(_) | SendError::Excluded | SendError::PartlySent { .. }) => {
-                claim.entry.remove().await?
-            }
-            Err(SendError::ClosedRecipient) if is_repeated => claim.entry.remove().await?,
-            _ => {}
-        }
-        result
+        self.send_entry(claim, EntryUse::Resumed, stop).await
     }
 
     /// Like [`Self::resume`], for a caller that was asked to send another tip. The outbox keeps a
     /// failure, and the receipt of a command's tip, until `resume` or a repetition reports it.
     pub async fn resume_in_background(
         &self,
-        mut claim: ClaimedEntry,
+        claim: ClaimedEntry,
         stop: impl Future<Output = ()>,
     ) -> Result<Saved, SendError> {
-        let source = Self { has_posted: Arc::default(), ..self.clone() };
-        source.continue_entry(&mut claim, false, stop).await
+        self.send_entry(claim, EntryUse::Background, stop).await
     }
 
-    async fn continue_entry(
+    async fn send_entry(
         &self,
-        claim: &mut ClaimedEntry,
-        is_reported: bool,
+        ClaimedEntry { entry, submission }: ClaimedEntry,
+        entry_use: EntryUse,
         stop: impl Future<Output = ()>,
     ) -> Result<Saved, SendError> {
-        let is_waiting_for_page = claim.is_waiting_for_page();
-        let ClaimedEntry { entry, submission } = claim;
-        if let Some(saved) = submission.get_saved() {
-            if is_reported {
-                (self.report_receipt)(&saved);
-                if let Err(error) = entry.remove().await {
-                    tracing::warn!("the outbox was not updated: {error}");
-                }
-            }
-            return Ok(saved);
-        }
-        // A posted part is settled, like the cover that it could have been.
-        if submission.count_parts().1 > 1 && submission.packet.is_none() {
-            submission.check_sendable()?;
-            return Err(RefusalError::LongTip.into());
-        }
-        self.bind_route(submission)?;
-        // A question to the user must precede all traffic. A cover packet before it and the tip's
-        // packet after it would show an observer that a key in the recipient's bucket has changed.
-        let view = self.network.get_view();
-        // The tip may be a follow-up, which the page would hold back.
-        if is_waiting_for_page
-            && TracingRisk::find_in_directory(&view.directory, self.proxy.is_some()).is_some()
-        {
-            return Err(RefusalError::HeldTip.into());
-        }
-        submission.hold_mode = is_waiting_for_page.then_some(CoverMode::Directory);
-        let is_recipient_known =
-            submission.sealed.as_ref().is_some_and(|sealed| sealed.recipient.is_some());
-        match submission.check_recipient(&view, view.directory.version) {
-            // After a refusal, the health check brings a newer directory.
-            Ok(()) | Err(SendError::Refused(_)) => {}
-            Err(_) if is_recipient_known => {}
-            Err(error) => return Err(error),
-        }
-        let saved = self.submit_with(submission, Some(entry), is_reported, stop).await?;
-        // Only the packet of the last part remains after its receipt.
-        submission.packet.as_ref().map(|_| saved).ok_or(RefusalError::LongTip.into())
+        let task = self.core.start_entry(create_rng(), submission, entry.keeps_text, entry_use);
+        self.driver.run_task(task, Some(&entry), stop).await
     }
 
     /// Posts `packet` as it is, without a health check. It is never replaced by a new packet.
     pub async fn post_packet(&self, packet: Packet, timeout: Duration) -> Result<Saved, SendError> {
-        let mut submission = Submission { packet: Some(packet), ..Submission::default() };
-        self.submit(&mut submission, None, sleep(timeout)).await
+        self.submit(Submission::from_packet(packet), timeout).await
+    }
+
+    async fn submit(&self, submission: Submission, timeout: Duration) -> Result<Saved, SendError> {
+        let task = self.core.start_submission(create_rng(), submission);
+        self.driver.run_task(task, None, sleep(timeout)).await
     }
 
     /// Runs the health check of `cascade` and returns the verified keys for new packets.
@@ -394,7 +304,8 @@ impl Source {
         &self,
         cascade: CascadeId,
     ) -> Result<Arc<VerifiedEpoch>, RefusalError> {
-        self.check_cascade_with(cascade, health::EpochEvidence::ProofOrVotes).await
+        let task = self.core.start_health_check(create_rng(), cascade, EpochEvidence::ProofOrVotes);
+        self.driver.run_query(task).await
     }
 
     /// Like [`Self::check_cascade`], but f+1 members must offer the epoch. One member's proof may be
@@ -403,62 +314,21 @@ impl Source {
         &self,
         cascade: CascadeId,
     ) -> Result<Arc<VerifiedEpoch>, RefusalError> {
-        self.check_cascade_with(cascade, health::EpochEvidence::Votes).await
+        let task = self.core.start_health_check(create_rng(), cascade, EpochEvidence::Votes);
+        self.driver.run_query(task).await
     }
 
-    async fn check_cascade_with(
-        &self,
-        cascade: CascadeId,
-        evidence: health::EpochEvidence,
-    ) -> Result<Arc<VerifiedEpoch>, RefusalError> {
-        let view = self.network.get_view();
-        let cascade = view.get_cascade(cascade).ok_or(RefusalError::UnknownCascade { cascade })?;
-        let members = health::shuffle_members(cascade.entry_committee().members());
-        let policy = health::OverloadPolicy::RequireVotes;
-        let admission = match self.check_health_with(cascade, &members, evidence, policy).await {
-            Err(error) if error.is_overload() => {
-                self.check_stamped_health(cascade, &members, evidence).await.ok_or(error)
-            }
-            result => result,
-        };
-        Ok(admission?.epoch)
+    /// Like [`Self::get_directory`], after polling the mirror.
+    pub async fn refresh_directory(&self) -> Arc<Directory> {
+        self.driver.run_query(self.core.start_directory_refresh(create_rng())).await;
+        self.get_directory()
     }
 
-    /// Returns `connection`, or a new one to `member` if it is `None`.
-    async fn ensure_connection(
-        &self,
-        cascade: &CascadeView,
-        member: MemberIndex,
-        connection: Option<Connection>,
-    ) -> Result<Connection, ConnectionError> {
-        match connection {
-            Some(connection) => Ok(connection),
-            None => self.connect_member(cascade, member).await,
-        }
-    }
-
-    async fn connect_member(
-        &self,
-        cascade: &CascadeView,
-        member: MemberIndex,
-    ) -> Result<Connection, ConnectionError> {
-        self.connect_member_with(cascade, member, ConnectOptions::default()).await
-    }
-
-    async fn connect_member_with(
-        &self,
-        cascade: &CascadeView,
-        member: MemberIndex,
-        options: ConnectOptions,
-    ) -> Result<Connection, ConnectionError> {
-        let relay = &cascade.entry_members[member.index()];
-        let options = ConnectOptions { local_address: self.local_address, ..options };
-        let start_time = Instant::now();
-        let socket = connect_socket(&relay.public_address, self.proxy.as_deref(), options).await?;
-        if self.proxy.is_none() {
-            self.network.congestion.record_round_trip(start_time.elapsed());
-        }
-        self.connection_count.fetch_add(1, Ordering::Relaxed);
-        Connection::from_socket(socket, relay, options).await
+    /// Like [`Self::get_directory`], after asking all mirrors and waiting for their answers. A
+    /// mirror chooses how long that takes, so the caller must not post afterwards.
+    pub(crate) async fn search_directory(&self) -> Arc<Directory> {
+        self.driver.run_query(self.core.start_directory_search(create_rng())).await;
+        self.wait_for_mirror().await;
+        self.driver.mirror.loader.get_directory().unwrap_or_else(|| self.get_directory())
     }
 }

@@ -9,19 +9,16 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use qmix_crypto::{Digest, PublicIdentity, TipId};
+use qmix_crypto::{Digest, TipId};
 use qmix_protocol::directory::Directory;
+use qmix_source_core::{EntryName, Submission, decode_entry_file, find_max_number};
 
-use super::attempt::fold_mailbox;
-use super::entry_file::read_entry_file;
 use super::outbox_entry::{
-    COMMAND_MARKER_EXTENSION, EntryName, LockedNames, OutboxEntry, PROXY_MARKER_EXTENSION,
+    COMMAND_MARKER_EXTENSION, LockedNames, OutboxEntry, PROXY_MARKER_EXTENSION,
     REPORT_MARKER_EXTENSION, remove_side_files, reset_access_time, reset_file_times,
 };
-use super::sealed::Fingerprint;
-use super::submission::Submission;
 use super::{ContentKind, Packet, Saved, Tip};
-use crate::files::{FileError, create_directory, sync_directory};
+use crate::files::{FileError, create_directory, read_text, sync_directory};
 
 /// Each claim holds an open file, so a scan leaves further cover for the next one.
 const MAX_CLAIMED_COVER_COUNT: usize = 128;
@@ -155,7 +152,7 @@ impl Outbox {
     /// just begun does not count, so concurrent equal tips stay separate. A stored tip keeps the
     /// reply key of its first attempt, or its lack of one. Fails if an entry that cannot be
     /// compared with `tip` may be a posted copy of it.
-    pub fn claim_tip(&self, mut tip: Tip, network: Digest) -> Result<TipClaim, FileError> {
+    pub fn claim_tip(&self, tip: Tip, network: Digest) -> Result<TipClaim, FileError> {
         let (stored_entries, errors) = self.read_entries(network)?;
         for (name, stored) in &stored_entries {
             let Some(fingerprint) = &stored.fingerprint else { continue };
@@ -164,31 +161,16 @@ impl Outbox {
                 self.create_marker(*name, COMMAND_MARKER_EXTENSION)?;
             }
             if let Some(mut claim) = self.claim_entry(*name, network)? {
-                tip.thread.take_if(|thread| !thread.is_follow_up);
-                if let Some(sealed) = &mut claim.submission.sealed {
-                    sealed.recipient = Some(tip.mailbox.clone());
-                }
-                // Only the sealed entry has the reply key of the first attempt's passphrase.
-                claim.submission.tip = (!fingerprint.starts_thread(&tip)).then(|| tip.with_id(id));
-                claim.submission.abandon_expired_packet();
+                claim.submission.record_repetition(tip, id);
                 return Ok(TipClaim::Pending { id, claim });
             }
             if self.is_locked_as_pending(*name) {
-                let packet = stored
-                    .packet
-                    .clone()
-                    .filter(|_| !stored.is_expired && stored.count_parts().1 == 1);
                 let path = self.get_entry_path(*name);
                 let build_error = || FileError::invalid(&path, "another qmix process has this tip");
-                let packet = packet.ok_or_else(build_error)?;
-                let requires_proxy = stored.requires_proxy || stored.is_route_unknown;
-                let entry = ForeignEntry {
-                    outbox: self.clone(),
-                    name: *name,
-                    network,
-                    directory_version: stored.directory_version,
-                    entry_identities: stored.entry_identities.clone(),
-                };
+                let (packet, submission) =
+                    stored.packet.clone().zip(stored.copy_packet()).ok_or_else(build_error)?;
+                let requires_proxy = submission.requires_proxy;
+                let entry = ForeignEntry { outbox: self.clone(), name: *name, network, submission };
                 return Ok(TipClaim::Locked { id, packet, requires_proxy, entry });
             }
         }
@@ -204,27 +186,17 @@ impl Outbox {
                 return Err(FileError::invalid(&self.get_entry_path(*name), reason));
             }
         }
-        let fingerprint = self.keeps_text.then(|| {
-            let mut fingerprint = Fingerprint::new(&tip);
-            fingerprint.folded = Some(Fingerprint::new(&fold_mailbox(&tip)).into());
-            fingerprint
-        });
         let number = find_max_number(&stored_entries).saturating_add(1);
-        let submission =
-            Submission { fingerprint, number, is_unreported: true, ..Submission::from_tip(tip) };
+        let submission = Submission::for_command(&mut rand::rng(), tip, number, self.keeps_text);
         Ok(TipClaim::New(ClaimedEntry { entry: self.create_entry(network, false)?, submission }))
     }
 
     /// Returns the identifier of a stored tip that equals `tip`, for a caller without a directory.
     pub fn find_stored_tip(&self, tip: &Tip, network: Digest) -> Result<Option<TipId>, FileError> {
         let (entries, _) = self.read_entries(network)?;
-        let folded_tip = fold_mailbox(tip);
-        Ok(entries.iter().find_map(|(_, stored)| {
-            let fingerprint = stored.fingerprint.as_ref()?;
-            fingerprint
-                .recover_id(tip)
-                .or_else(|| fingerprint.folded.as_ref()?.recover_id(&folded_tip))
-        }))
+        Ok(entries
+            .iter()
+            .find_map(|(_, stored)| stored.fingerprint.as_ref()?.recover_folded_id(tip)))
     }
 
     /// Durably makes the entries of `network` require a proxy, also those that cannot be read now or
@@ -298,8 +270,16 @@ impl Outbox {
         network: Digest,
     ) -> Result<Option<Submission>, FileError> {
         let path = self.get_entry_path(name);
-        let result = read_entry_file(&path, network, self.has_commands);
+        let result = read_text(&path);
         reset_access_time(&path);
+        let text = match result {
+            Err(FileError::Read { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => {
+                return Ok(None);
+            }
+            result => result?,
+        };
+        let result = decode_entry_file(&mut rand::rng(), &text, network, self.has_commands);
+        let result = result.map_err(|error| FileError::invalid(&path, error.to_string()));
         let Some(mut submission) = result? else { return Ok(None) };
         // A record never changes, so its removal needs no lock.
         if submission.get_saved().is_some() && path.with_extension(REPORT_MARKER_EXTENSION).exists()
@@ -381,10 +361,6 @@ impl Outbox {
     }
 }
 
-pub(super) fn find_max_number(entries: &[(EntryName, Submission)]) -> u32 {
-    entries.iter().map(|(_, submission)| submission.number).max().unwrap_or(0)
-}
-
 fn parse_entry_name(stem: &str) -> Option<EntryName> {
     hex::FromHex::from_hex(stem).ok()
 }
@@ -413,9 +389,8 @@ pub struct ForeignEntry {
     outbox: Outbox,
     name: EntryName,
     network: Digest,
-    /// These are the fields of its [`Submission`] that settling its packet needs.
-    pub(super) directory_version: u64,
-    pub(super) entry_identities: Vec<PublicIdentity>,
+    /// See [`Submission::copy_packet`].
+    pub(super) submission: Submission,
 }
 
 impl ForeignEntry {
@@ -458,7 +433,7 @@ impl ClaimedEntry {
 
     /// Returns `None` for cover and for a sealed tip.
     pub fn tip_id(&self) -> Option<TipId> {
-        self.submission.tip.as_ref().map(Tip::id)
+        self.submission.get_tip_id()
     }
 
     pub fn path(&self) -> &Path {
@@ -472,14 +447,11 @@ impl ClaimedEntry {
 
     /// Returns whether the entry is a tip of a page, of which no packet has to be settled.
     pub fn is_waiting_for_page(&self) -> bool {
-        let Submission { packet, sealed, is_unreported, .. } = &self.submission;
-        packet.is_none() && sealed.is_some() && !is_unreported && !self.entry.has_command_marker()
+        self.submission.is_waiting_for_page(self.entry.read_markers())
     }
 
     /// Records that a sealed tip is for none of `names`. See [`super::SendError::UncertainRecipient`].
     pub fn exclude_recipients(&mut self, directory: &Directory, names: &[String]) {
-        if let Some(sealed) = &mut self.submission.sealed {
-            sealed.exclude_candidates(directory, names);
-        }
+        self.submission.exclude_recipients(directory, names);
     }
 }

@@ -18,11 +18,10 @@ use std::time::Duration;
 
 use filetime::FileTime;
 use qmix_crypto::Digest;
+use qmix_source_core::{EntryMarkers, EntryName, Submission, encode_entry_file};
 use tokio::sync::Mutex;
 
 use super::Outbox;
-use super::entry_file::encode_entry_file;
-use super::submission::Submission;
 use crate::files::{
     FileError, create_directory, get_parent_directory, is_file_at_path, sync_directory,
 };
@@ -40,9 +39,6 @@ const OBSOLETE_TABLE_EXTENSION: &str = "sealed";
 /// 2000-01-01, which every file system can represent.
 const FIXED_FILE_TIME: FileTime = FileTime::from_unix_time(946_684_800, 0);
 const MARKER_POLL_INTERVAL: Duration = Duration::from_millis(100);
-
-/// The bytes whose hexadecimal encoding is the stem of an entry's file names.
-pub(super) type EntryName = [u8; 16];
 
 /// The entries that one [`Outbox`] and its clones have locked.
 pub(super) type LockedNames = Arc<SyncMutex<HashSet<EntryName>>>;
@@ -170,12 +166,11 @@ impl OutboxEntry {
         drop(fs::remove_file(self.path.with_extension(PROXY_MARKER_EXTENSION)));
     }
 
-    pub fn has_command_marker(&self) -> bool {
-        self.path.with_extension(COMMAND_MARKER_EXTENSION).exists()
-    }
-
-    pub fn has_report_marker(&self) -> bool {
-        self.path.with_extension(REPORT_MARKER_EXTENSION).exists()
+    pub fn read_markers(&self) -> EntryMarkers {
+        EntryMarkers {
+            is_repeated: self.path.with_extension(COMMAND_MARKER_EXTENSION).exists(),
+            is_reported: self.path.with_extension(REPORT_MARKER_EXTENSION).exists(),
+        }
     }
 
     pub async fn wait_for_proxy_marker(&self) {
@@ -184,9 +179,12 @@ impl OutboxEntry {
         }
     }
 
-    /// Replaces the entry's file atomically and durably.
     pub async fn store(&self, submission: &Submission) -> Result<(), FileError> {
-        let content = encode_entry_file(self.network, submission);
+        self.write_content(encode_entry_file(self.network, submission)).await
+    }
+
+    /// Replaces the entry's file atomically and durably.
+    pub async fn write_content(&self, content: Vec<u8>) -> Result<(), FileError> {
         self.run_exclusively(move |path| {
             // The name is fixed, so that the next holder of the lock finds the file after a kill.
             let temporary_path = path.with_extension(TEMPORARY_EXTENSION);

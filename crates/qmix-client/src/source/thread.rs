@@ -1,54 +1,23 @@
 //! The conversation to which a tip belongs.
 
-use std::sync::Arc;
+use qmix_crypto::Digest;
 
-use qmix_crypto::{Digest, MailboxPublicKey, ReplySeed};
-use qmix_protocol::directory::{Directory, Mailbox};
-
-use super::InputError;
-use super::passphrase::Passphrase;
+use super::Passphrase;
 use crate::threads::run_blocking;
 
 /// Lets a newsroom reply to a tip, and link it to its other tips with the same passphrase.
-#[derive(Clone)]
-pub struct Thread {
-    /// The reply key is derived when the tip is sealed, since the mailbox's key may change until then.
-    seed: Arc<ReplySeed>,
-    /// Equal for equal passphrases. It is never sent or stored.
-    pub(super) id: [u8; 32],
-    /// The passphrase is not new, so a repetition of the tip has the same one.
-    pub(super) is_follow_up: bool,
-}
+#[derive(Clone, PartialEq, Eq)]
+pub struct Thread(qmix_source_core::Thread);
 
 impl Thread {
     pub async fn derive(passphrase: Passphrase, network: Digest, is_follow_up: bool) -> Self {
-        let seed = run_blocking(move || passphrase.derive_seed(network)).await;
-        Self { id: seed.derive_key(&MailboxPublicKey([0; 32])), seed: seed.into(), is_follow_up }
-    }
-
-    /// `sealing_key` is one of the keys that `mailbox` has had.
-    pub(super) fn derive_reply_key(
-        &self,
-        directory: &Directory,
-        mailbox: &Mailbox,
-        sealing_key: MailboxPublicKey,
-    ) -> Result<[u8; 32], InputError> {
-        check_replies(directory, mailbox).map(|()| self.seed.derive_key(&sealing_key))
+        let derive = move || qmix_source_core::Thread::derive(&passphrase, network, is_follow_up);
+        Self(run_blocking(derive).await)
     }
 }
 
-impl PartialEq for Thread {
-    fn eq(&self, other: &Self) -> bool {
-        self.id == other.id
+impl From<Thread> for qmix_source_core::Thread {
+    fn from(thread: Thread) -> Self {
+        thread.0
     }
-}
-
-impl Eq for Thread {}
-
-/// Fails unless `mailbox` can reply.
-pub(super) fn check_replies(directory: &Directory, mailbox: &Mailbox) -> Result<(), InputError> {
-    if directory.get_reply_cascade().is_none() {
-        return Err(InputError::RepliesUnsupported { name: mailbox.name.clone() });
-    }
-    Ok(())
 }

@@ -8,7 +8,7 @@ use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use qmix_client::connection::{Connection, decode_body};
 use qmix_client::source::{Source, VerifiedEpoch};
-use qmix_client::stamp::Challenge;
+use qmix_client::stamp::{Challenge, request_challenge};
 use qmix_crypto::packet::build_cover_body;
 use qmix_protocol::CascadeId;
 use qmix_protocol::api::SubmitResponse;
@@ -179,7 +179,7 @@ async fn post_packet(
     let VerifiedEpoch { cascade, epoch, .. } = *pool.epoch;
     let mut path = format!("/v1/cascades/{cascade}/epochs/{epoch}/packets");
     if solver.hashes_per_packet > 0 {
-        let challenge = Challenge::request(&mut connection, &gateway).await?;
+        let challenge = request_challenge(&mut connection, &gateway).await?;
         let nonce = solver.find_nonce(challenge).await?;
         path += &format!("?stamp={nonce}");
     }

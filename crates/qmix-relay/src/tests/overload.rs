@@ -7,7 +7,7 @@ use axum::routing::get;
 use bytes::Bytes;
 use qmix_client::connection::{Connection, ConnectionError, decode_body};
 use qmix_client::source::{RefusalError, Source};
-use qmix_client::stamp::{CHALLENGE_PATH, Challenge};
+use qmix_client::stamp::{CHALLENGE_PATH, request_challenge};
 use qmix_client::tls::{HEALTH_CHECK_PROTOCOLS, build_client_config, get_server_name};
 use qmix_crypto::SealContext;
 use qmix_crypto::packet::{BODY_BYTES, sign_packet};
@@ -73,7 +73,7 @@ async fn stamp_counts_once_and_only_on_the_connection_of_its_challenge() {
     let network = Network::new();
     let (_relay, probe) = network.start_relay(0).await;
     let mut connection = Connection::open(network.get_descriptor(0), None).await.unwrap();
-    let challenge = Challenge::request(&mut connection, network.get_descriptor(0)).await.unwrap();
+    let challenge = request_challenge(&mut connection, network.get_descriptor(0)).await.unwrap();
     let nonce = challenge.find_nonce(64, || true);
     let path = format!("{PACKETS_PATH}?stamp={nonce:020}");
     let assert_rejected = async |connection: &mut Connection, path: &str| {
@@ -129,7 +129,7 @@ async fn stamp_for_a_forwarded_challenge_is_useless_at_its_issuer() {
             let byzantine_member = serve_router(router, ServerLimits::new(1024));
             let mut connection = Connection::open(&byzantine_member, None).await.unwrap();
             let gateway = if is_control { issuer } else { &byzantine_member };
-            let challenge = Challenge::request(&mut connection, gateway).await.unwrap();
+            let challenge = request_challenge(&mut connection, gateway).await.unwrap();
             let path = format!("{PACKETS_PATH}?stamp={}", challenge.find_nonce(128, || true));
             tokio::select! {
                 result = upstream.post(&path, build_packet(&network), 100) => panic!("{result:?}"),

@@ -1,0 +1,70 @@
+//! When open pages miss batches, so that two packets of one author narrow the author down. The page
+//! then holds long tips and follow-ups. See `qmix-lab open-pages` for the intervals.
+
+use std::time::Duration;
+
+use qmix_protocol::CascadeId;
+use qmix_protocol::directory::{Cascade, CascadeState, Directory, Parameters};
+use serde::Serialize;
+
+use crate::{CoverMode, Pacing};
+
+/// Another page may have doubled its interval once more, and recovers in four times that interval.
+pub(crate) const OVERLOAD_INTERVAL_COUNT: u32 = 8;
+
+/// A slot has a packet for each of at most this many active cascades. Through Tor, that takes five new
+/// circuits per second.
+const MAX_COVERED_CASCADE_COUNT: usize = 4;
+
+/// The reason for which pages miss batches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TracingRisk {
+    /// Pages send less often than the directory says, or have done so recently.
+    Overload,
+    /// More than `MAX_COVERED_CASCADE_COUNT` are active, so a slot reaches only one of them.
+    SeveralCascades,
+    /// The directory's page interval is too long for the cascade's batches.
+    LongInterval,
+    /// This page skips slots, or has done so recently, so it stands out if it is in every batch of a tip.
+    SlowLink,
+}
+
+impl TracingRisk {
+    pub(crate) fn find_in_directory(directory: &Directory, has_proxy: bool) -> Option<Self> {
+        let mut cascades = iter_active_cascades(directory);
+        if cascades.clone().count() > MAX_COVERED_CASCADE_COUNT {
+            return Some(Self::SeveralCascades);
+        }
+        let interval =
+            Pacing::select(CoverMode::Directory, directory, has_proxy)?.get_slot_interval();
+        cascades
+            .any(|cascade| interval > compute_max_interval(&cascade.parameters, has_proxy))
+            .then_some(Self::LongInterval)
+    }
+}
+
+fn iter_active_cascades(directory: &Directory) -> impl Iterator<Item = &Cascade> + Clone {
+    directory.cascades.iter().filter(|cascade| cascade.state == CascadeState::Active)
+}
+
+/// Returns the cascades to each of which a slot sends one packet, so that the page is in all their
+/// batches. The list is empty if pages miss batches anyway, and a slot then has a single packet.
+pub(crate) fn list_covered_cascades(directory: &Directory, has_proxy: bool) -> Vec<CascadeId> {
+    if TracingRisk::find_in_directory(directory, has_proxy).is_some() {
+        return Vec::new();
+    }
+    iter_active_cascades(directory).map(|cascade| cascade.id).collect()
+}
+
+/// Returns the interval that gives a page as many packets in a batch as the defaults do.
+fn compute_max_interval(parameters: &Parameters, has_proxy: bool) -> Duration {
+    let defaults = Parameters::default();
+    let mut batch_interval = parameters.get_min_batch_interval();
+    // A test network, whose batches are too small to hide any tip, may also have short ones.
+    if parameters.min_batch_size < defaults.min_batch_size {
+        batch_interval = batch_interval.max(Parameters::BATCH_INTERVAL);
+    }
+    let default_interval = Pacing::new(&defaults, has_proxy).get_slot_interval();
+    default_interval.mul_f64(batch_interval.div_duration_f64(Parameters::BATCH_INTERVAL))
+}

@@ -1,0 +1,154 @@
+//! The choice of a cascade and of a directory version. Neither depends on the recipient.
+//!
+//! A mirror can give a source a version that other sources do not have yet, or no longer have. So
+//! the entry members decide whether their cascade is active, and supply newer versions. A draining
+//! cascade keeps its share of the sources until then, or those with an old version would be alone in it.
+
+use std::sync::Arc;
+
+use futures_util::StreamExt;
+use futures_util::future::{join, join_all};
+use futures_util::stream::FuturesUnordered;
+use qmix_protocol::CascadeId;
+use qmix_protocol::api::RefusalReason;
+
+use crate::RefusalError;
+use crate::directory::update::OUTDATED_REFRESH_INTERVAL;
+use crate::directory::view::DirectoryView;
+use crate::health::{Admission, EpochEvidence, OverloadPolicy};
+use crate::source::Session;
+
+/// While a version spreads among the relays, every cascade may be inactive for a few seconds. The
+/// retries are at least `OUTDATED_REFRESH_INTERVAL` apart.
+const MAX_INACTIVE_RETRY_COUNT: usize = 5;
+/// A retry checks at most this many random active cascades, and as many others.
+pub(crate) const MAX_RETRIED_CASCADE_COUNT: usize = 2;
+/// A source turns to stamps after this many overloaded cascades. The first takes f+1 connections,
+/// which proves that the network is short of capacity, and each other one takes one.
+const MAX_OVERLOADED_CASCADE_COUNT: usize = 3;
+
+impl Session {
+    /// Returns a cascade that accepts packets, with a directory that is at least as new as its
+    /// certificates require.
+    pub async fn choose_cascade(
+        &self,
+        preferred_id: Option<CascadeId>,
+        evidence: EpochEvidence,
+    ) -> Result<(Arc<DirectoryView>, Admission), RefusalError> {
+        let (mut retry_count, start_time) = (0, self.io.get_time());
+        self.update_view().await;
+        loop {
+            self.pad_update(start_time).await;
+            let view = self.network.get_view();
+            let (mut active_ids, mut other_ids) = view.partition_cascades();
+            for ids in [&mut active_ids, &mut other_ids] {
+                self.shuffle(ids);
+                if retry_count > 0 {
+                    ids.truncate(MAX_RETRIED_CASCADE_COUNT);
+                }
+            }
+            let is_view_current = || self.network.get_version() == view.directory.version;
+            let mut result =
+                self.find_accepting_cascade(&view, active_ids, preferred_id, evidence).await;
+            match result {
+                Ok(_) => {}
+                Err(RefusalError::Refusing { cascade, reason: RefusalReason::Inactive }) => {
+                    self.fetch_version(&view, cascade, view.directory.version + 1).await;
+                    if !is_view_current() {
+                        continue;
+                    }
+                    // The relays may not have this version yet.
+                    if let Some(admission) = self.find_still_active(&view, other_ids).await {
+                        result = Ok(admission);
+                    } else if retry_count < MAX_INACTIVE_RETRY_COUNT {
+                        retry_count += 1;
+                        continue;
+                    }
+                }
+                Err(RefusalError::NoActiveCascade) => {
+                    let refresh = self.wait_for_refresh(OUTDATED_REFRESH_INTERVAL);
+                    join(refresh, self.search_newer_directory()).await;
+                }
+                Err(RefusalError::Refusing { reason: RefusalReason::Overloaded, .. }) => {}
+                Err(_) => self.search_newer_directory().await,
+            }
+            if let Ok(admission) = &mut result
+                && let Err(error) = self.update_directory(&view, admission).await
+            {
+                result = Err(error);
+            }
+            if is_view_current() {
+                return result.map(|admission| (view, admission));
+            }
+        }
+    }
+
+    /// Returns a uniformly random cascade that accepts packets, among `ids` and the draining ones.
+    /// If there is none, it returns the first overloaded one, provided that it takes stamps.
+    /// `preferred_id` precedes the other `ids`, but not the draining cascades.
+    async fn find_accepting_cascade(
+        &self,
+        view: &DirectoryView,
+        mut ids: Vec<CascadeId>,
+        preferred_id: Option<CascadeId>,
+        evidence: EpochEvidence,
+    ) -> Result<Admission, RefusalError> {
+        let (mut result, mut overloaded_count) = (Err(RefusalError::NoActiveCascade), 0);
+        let mut first_overloaded = None;
+        ids.extend(view.iter_draining_ids());
+        self.shuffle(&mut ids);
+        let is_active = |id: &CascadeId| view.directory.is_cascade_active(*id);
+        if let Some(first_index) = ids.iter().position(is_active)
+            && let Some(index) =
+                ids.iter().position(|id| Some(*id) == preferred_id && is_active(id))
+        {
+            ids.swap(first_index, index);
+        }
+        // Draining cascades are usually closed, so those ahead of an active one are checked together.
+        for segment in ids.split_inclusive(is_active) {
+            let draining_checks = (segment.iter().filter(|id| !is_active(id)))
+                .filter_map(|&id| Some(self.check_draining_health(view.get_cascade(id)?)));
+            if let Some(admission) = join_all(draining_checks).await.into_iter().flatten().next() {
+                return Ok(admission);
+            }
+            let active_id = segment.last().copied().filter(is_active);
+            let Some(cascade) = active_id.and_then(|id| view.get_cascade(id)) else { continue };
+            let overload_policy = if overloaded_count == 0 {
+                OverloadPolicy::RequireVotes
+            } else {
+                OverloadPolicy::TrustOneMember
+            };
+            let members = self.shuffle_members(cascade.entry_committee().members());
+            result = self.check_health_with(cascade, &members, evidence, overload_policy).await;
+            if result.as_ref().is_err_and(RefusalError::is_overload) {
+                first_overloaded.get_or_insert((cascade, members));
+                overloaded_count += 1;
+            }
+            if result.is_ok() || overloaded_count == MAX_OVERLOADED_CASCADE_COUNT {
+                break;
+            }
+        }
+        if let (Err(_), Some((cascade, members))) = (&result, first_overloaded)
+            && let Some(admission) = self.check_stamped_health(cascade, &members, evidence).await
+        {
+            return Ok(admission);
+        }
+        result
+    }
+
+    /// Returns a cascade of `ids` that is active according to f+1 of its entry members.
+    async fn find_still_active(
+        &self,
+        view: &DirectoryView,
+        ids: Vec<CascadeId>,
+    ) -> Option<Admission> {
+        let cascades = ids.into_iter().filter_map(|id| view.get_cascade(id));
+        let mut checks: FuturesUnordered<_> =
+            cascades.map(|cascade| self.check_health(cascade, EpochEvidence::Votes)).collect();
+        loop {
+            if let Ok(admission) = checks.next().await? {
+                return Some(admission);
+            }
+        }
+    }
+}

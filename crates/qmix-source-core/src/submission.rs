@@ -1,0 +1,281 @@
+//! The state of one tip or cover entry that has no receipt yet.
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use qmix_crypto::{PublicIdentity, TipId};
+use qmix_protocol::api::{InclusionQuery, Receipt};
+use qmix_protocol::context::encode;
+use qmix_protocol::directory::Directory;
+use qmix_protocol::{CascadeId, Epoch};
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+
+use crate::content::sealed::SealedTip;
+use crate::directory::view::DirectoryView;
+use crate::{CoverMode, EntryMarkers, EntryName, Fingerprint, SendError, Tip};
+
+/// An encrypted packet with the cascade and epoch that it was built for.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Packet {
+    pub cascade: CascadeId,
+    pub epoch: Epoch,
+    #[serde(serialize_with = "hex::serialize", deserialize_with = "deserialize_hex")]
+    pub bytes: Bytes,
+}
+
+fn deserialize_hex<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
+    hex::deserialize::<D, Vec<u8>>(deserializer).map(Bytes::from)
+}
+
+impl Packet {
+    /// Returns the query for whether a decided batch contains this packet.
+    pub fn build_query(&self) -> InclusionQuery {
+        InclusionQuery::new(self.epoch, &self.bytes)
+    }
+}
+
+impl std::fmt::Debug for Packet {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "Packet(cascade {}, epoch {})", self.cascade, self.epoch)
+    }
+}
+
+/// A packet with its verified receipt.
+#[derive(Clone, Debug)]
+pub struct Saved {
+    pub packet: Packet,
+    pub receipt: Receipt,
+    /// The number of times that this run posted a packet for the tip; normally 1.
+    pub post_count: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ContentKind {
+    Tip,
+    /// An entry for a random bucket, sealed to a discarded key.
+    Cover,
+    /// Either. Outbox format 1 did not record the kind before a crash.
+    #[default]
+    Unknown,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Submission {
+    pub kind: ContentKind,
+    /// The newest packet, which may have been posted and is not proven excluded.
+    pub packet: Option<Packet>,
+    /// The relays can no longer say whether they took `packet`, so it is not posted again.
+    pub is_expired: bool,
+    /// The recipient and text, which are never stored.
+    #[serde(skip)]
+    pub(crate) tip: Option<Tip>,
+    pub(crate) sealed: Option<SealedTip>,
+    pub fingerprint: Option<Fingerprint>,
+    /// A source with a proxy has stored or sent this entry, so it is never sent without one.
+    #[serde(default)]
+    pub requires_proxy: bool,
+    /// Orders and names the tips of one outbox, from 1. It is 0 for cover and in older formats.
+    #[serde(default)]
+    pub number: u32,
+    /// The entry is from a format that did not record `requires_proxy`, so only its user can let it
+    /// leave without a proxy.
+    #[serde(default)]
+    pub is_route_unknown: bool,
+    /// A directory version that lists the cascade of `packet`, or 0 if none is known.
+    #[serde(default)]
+    pub(crate) directory_version: u64,
+    /// The entry group of `packet`, for the time after its cascade's removal. It may be empty.
+    #[serde(default)]
+    pub(crate) entry_identities: Vec<PublicIdentity>,
+    /// A command may be repeated for this tip. So the entry keeps `receipt` and `fingerprint` until
+    /// that repetition or a resumption has reported them.
+    #[serde(default)]
+    pub is_unreported: bool,
+    /// The encoded receipt of `packet`, or empty.
+    #[serde(default, with = "hex")]
+    pub(crate) receipt: Vec<u8>,
+    /// The last result of [`Self::count_parts`], once a failure has erased the tip.
+    #[serde(default)]
+    pub(crate) final_progress: Option<(usize, usize)>,
+    /// The user has chosen to send the tip again, although an expired packet of it may have arrived.
+    #[serde(skip)]
+    pub(crate) has_abandoned_packet: bool,
+    /// The mode of a scheduler that holds the tip's next packet during a [`crate::TracingRisk`].
+    #[serde(skip)]
+    pub(crate) hold_mode: Option<CoverMode>,
+    #[serde(skip)]
+    pub(crate) post_gate: PostGate,
+    /// The active cascade that is tried first for a new packet, instead of a random one.
+    #[serde(skip)]
+    pub(crate) preferred_cascade: Option<CascadeId>,
+}
+
+/// Decides once between the first post of a tip and its user's request to discard it.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct PostGate(Arc<OnceLock<bool>>);
+
+impl PostGate {
+    /// Returns `false` if the tip is discarded.
+    pub fn try_post(&self) -> bool {
+        *self.0.get_or_init(|| true)
+    }
+
+    /// Returns `false` if the tip may have been posted.
+    pub fn try_discard(&self) -> bool {
+        !*self.0.get_or_init(|| false)
+    }
+
+    pub fn is_posted(&self) -> bool {
+        self.0.get() == Some(&true)
+    }
+}
+
+impl Submission {
+    pub fn from_tip(tip: Tip) -> Self {
+        Self { kind: ContentKind::Tip, tip: Some(tip), ..Self::default() }
+    }
+
+    pub fn new_cover() -> Self {
+        Self { kind: ContentKind::Cover, ..Self::default() }
+    }
+
+    /// `packet` is posted as it is, and is never replaced by a new one.
+    pub fn from_packet(packet: Packet) -> Self {
+        Self { packet: Some(packet), ..Self::default() }
+    }
+
+    /// Returns the new entry of a command that may be repeated.
+    pub fn for_command(rng: &mut impl CryptoRng, tip: Tip, number: u32, keeps_text: bool) -> Self {
+        let fingerprint = keeps_text.then(|| Fingerprint::for_command(rng, &tip));
+        Self { fingerprint, number, is_unreported: true, ..Self::from_tip(tip) }
+    }
+
+    /// Records that the user has repeated this entry's tip, whose identifier is `id`. The tip keeps
+    /// the reply key of its first attempt, or its lack of one.
+    pub fn record_repetition(&mut self, mut tip: Tip, id: TipId) {
+        tip.thread.take_if(|thread| !thread.is_follow_up);
+        if let Some(sealed) = &mut self.sealed {
+            sealed.recipient = Some(tip.mailbox.clone());
+        }
+        // Only the sealed entry has the reply key of the first attempt's passphrase.
+        let starts_thread = self.fingerprint.as_ref().is_some_and(|item| item.starts_thread(&tip));
+        self.tip = (!starts_thread).then(|| tip.with_id(id));
+        self.abandon_expired_packet();
+    }
+
+    /// Returns a submission that only settles the packet of this entry, which another process has
+    /// locked. Returns `None` if no packet's receipt would be that of the whole tip.
+    pub fn copy_packet(&self) -> Option<Self> {
+        let packet =
+            self.packet.clone().filter(|_| !self.is_expired && self.count_parts().1 == 1)?;
+        Some(Self {
+            requires_proxy: self.requires_proxy || self.is_route_unknown,
+            directory_version: self.directory_version,
+            entry_identities: self.entry_identities.clone(),
+            ..Self::from_packet(packet)
+        })
+    }
+
+    /// Returns `None` for cover and for a sealed tip.
+    pub fn get_tip_id(&self) -> Option<TipId> {
+        self.tip.as_ref().map(Tip::id)
+    }
+
+    /// Returns whether this is a tip of a page, of which no packet has to be settled.
+    pub fn is_waiting_for_page(&self, markers: EntryMarkers) -> bool {
+        self.packet.is_none()
+            && self.sealed.is_some()
+            && !self.is_unreported
+            && !markers.is_repeated
+    }
+
+    /// Records that a sealed tip is for none of `names`. See [`SendError::UncertainRecipient`].
+    pub fn exclude_recipients(&mut self, directory: &Directory, names: &[String]) {
+        if let Some(sealed) = &mut self.sealed {
+            sealed.exclude_candidates(directory, names);
+        }
+    }
+
+    /// Erases a discarded tip. Its slot continues with cover, so that the traffic does not change.
+    pub(crate) fn replace_with_cover(&mut self) {
+        let Self { requires_proxy, preferred_cascade, .. } = *self;
+        *self = Self { requires_proxy, preferred_cascade, ..Self::new_cover() };
+    }
+
+    /// Reduces a tip to what a repetition of its command needs.
+    pub(crate) fn record_receipt(&mut self, receipt: &Receipt) {
+        (self.receipt, self.tip, self.sealed) = (encode(receipt), None, None);
+    }
+
+    /// Returns what [`Self::record_receipt`] has recorded.
+    pub fn get_saved(&self) -> Option<Saved> {
+        let receipt = borsh::from_slice(&self.receipt).ok()?;
+        Some(Saved { packet: self.packet.clone()?, receipt, post_count: 0 })
+    }
+
+    /// Fails if the entry must not leave without a proxy.
+    pub fn check_direct_route(&self) -> Result<(), SendError> {
+        match (self.requires_proxy, self.is_route_unknown) {
+            (true, _) => Err(SendError::ProxyRequired),
+            (false, true) => Err(SendError::UnknownRoute),
+            (false, false) => Ok(()),
+        }
+    }
+
+    /// Returns the number of saved parts, and of all parts.
+    pub fn count_parts(&self) -> (usize, usize) {
+        self.sealed.as_ref().map(SealedTip::count_parts).or(self.final_progress).unwrap_or((0, 1))
+    }
+
+    /// Keeps only what is needed to report the failure of the tip, also in a later run.
+    pub(crate) fn erase_tip(&mut self) {
+        self.final_progress = Some(self.count_parts());
+        (self.tip, self.sealed, self.fingerprint) = (None, None, None);
+    }
+
+    /// Returns whether this is cover without a packet that must be settled.
+    pub(crate) fn is_finished_cover(&self) -> bool {
+        self.kind == ContentKind::Cover && (self.packet.is_none() || self.is_expired)
+    }
+
+    /// Allows a new packet although the expired one may have been delivered. Only the user decides that.
+    pub(crate) fn abandon_expired_packet(&mut self) {
+        if std::mem::take(&mut self.is_expired) {
+            (self.packet, self.has_abandoned_packet) = (None, true);
+        }
+    }
+
+    /// Fails if nothing can be posted without a decision of the user.
+    pub(crate) fn check_sendable(&self) -> Result<(), SendError> {
+        if self.is_expired {
+            return Err(SendError::Expired);
+        }
+        let has_content = self.packet.is_some() || self.tip.is_some() || self.sealed.is_some();
+        if !has_content && self.kind != ContentKind::Cover {
+            return Err(match self.count_parts() {
+                (0, _) => SendError::Excluded,
+                (saved_count, part_count) => SendError::PartlySent { saved_count, part_count },
+            });
+        }
+        Ok(())
+    }
+
+    /// Fails if the next packet needs the stored entry, and no epoch with a directory version of at
+    /// least `min_version` can take that.
+    pub(crate) fn check_recipient(
+        &self,
+        view: &DirectoryView,
+        min_version: u64,
+    ) -> Result<(), SendError> {
+        if let (None, None, Some(sealed)) = (&self.packet, &self.tip, &self.sealed) {
+            sealed.find_candidates(view, min_version)?;
+        }
+        Ok(())
+    }
+}
+
+pub fn find_max_number(entries: &[(EntryName, Submission)]) -> u32 {
+    entries.iter().map(|(_, submission)| submission.number).max().unwrap_or(0)
+}
