@@ -42,6 +42,7 @@ const PAGE: Page = Page {
         ("/reply_form.js", include_str!("page/reply_form.js")),
         ("/rows.js", include_str!("page/rows.js")),
         ("/selection.js", include_str!("page/selection.js")),
+        ("/shortcuts.js", include_str!("page/shortcuts.js")),
         ("/shown_tips.js", include_str!("page/shown_tips.js")),
         ("/status.js", include_str!("page/status.js")),
         ("/text.js", include_str!("page/text.js")),

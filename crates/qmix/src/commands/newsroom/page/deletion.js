@@ -4,6 +4,7 @@ import { getSession, requestApi } from "./api.js";
 import { formatCount, getElement, setOptionalText } from "./dom.js";
 import { deselectAndDelete } from "./list.js";
 import { openTip } from "./reader.js";
+import { focusNearestRow } from "./rows.js";
 import { storeSelection } from "./selection.js";
 import { hasAppeared } from "./shown_tips.js";
 
@@ -65,6 +66,8 @@ export async function confirmTipDeletion(description, sequences, onDeleted) {
   const query = { ...selection, reply_selection_id: effects.reply_selection_id };
   const path = sequences.length === 1 ? `tips/${sequences[0]}` : "tips";
   showDialog(description, TIP_DELETION_TEXT, describeEffects(effects), async () => {
+    // The button disappears with the selection.
+    if (document.activeElement === getElement("delete-selected")) focusNearestRow();
     const response = await deselectAndDelete(sequences, () => requestApi(path, { method: "DELETE", query }));
     const keptCount = sequences.length - Number(response.headers.get("x-deleted-count"));
     if (keptCount) throw new Error(`${formatCount(keptCount, "tip")} could not be deleted. ${KEPT_TIP_TEXT}`);

@@ -7,8 +7,9 @@ import * as list from "./list.js";
 import { openTip, refreshReader, showTip } from "./reader.js";
 import { submitReply } from "./reply_form.js";
 import { verifyServer } from "./request.js";
-import { findRow, rows, updateTabStop } from "./rows.js";
+import { findRow, focusNearestRow, updateTabStop } from "./rows.js";
 import { selectedSequences, storeSelection } from "./selection.js";
+import { isShortcut } from "./shortcuts.js";
 import { dismissNotices, refreshStatus } from "./status.js";
 import { findMessage, scrollToLastMessage } from "./thread.js";
 
@@ -68,10 +69,10 @@ async function readTip(tip) {
   await markRead(tip).finally(refreshOpenTip);
 }
 
-/** Closes the reader and focuses the row in `item`. */
-function closeReader(item = rows.get(openTip?.sequence)?.item) {
+function closeReader() {
+  const sequence = openTip?.sequence;
   showTip(null);
-  (findRow(item)?.button ?? search).focus();
+  focusNearestRow(sequence);
   updateTabStop();
 }
 
@@ -80,17 +81,12 @@ async function markUnread({ sequence }) {
   await requestApi(`tips/${sequence}`, { method: "PUT", body: { is_read: false } });
 }
 
-function deleteOpenTip({ sequence }) {
-  const item = rows.get(sequence)?.item;
-  const neighbor = item?.nextElementSibling ?? item?.previousElementSibling ?? null;
-  return confirmTipDeletion(`tip ${sequence}`, [sequence], () => {
-    if (!openTip || openTip.sequence === sequence) closeReader(neighbor);
+/** @param {string} description @param {number[]} sequences */
+function deleteTips(description, sequences) {
+  return confirmTipDeletion(description, sequences, () => {
+    // The next refresh moves the focus on from a deleted row.
+    if (!openTip || sequences.includes(openTip.sequence)) closeReader();
   });
-}
-
-function deleteSelectedTips() {
-  const sequences = [...selectedSequences];
-  return confirmTipDeletion(formatCount(sequences.length, "tip"), sequences, () => getElement("select-all").focus());
 }
 
 async function sendReply({ sequence }) {
@@ -126,20 +122,21 @@ async function runAction(action) {
 }
 
 function handlePageKey(event) {
-  if (deleteDialog.open || event.ctrlKey || event.metaKey || event.altKey) return;
+  const isSearchShortcut = isShortcut(event, "/", "Slash");
+  if (deleteDialog.open || (!isSearchShortcut && (event.ctrlKey || event.metaKey || event.altKey))) return;
   if (event.target === search) {
     if (event.key !== "ArrowDown") return;
     focusFirstRow();
   } else if (event.target.id === "reply-text") {
     if (event.key !== "Escape" || event.isComposing) return;
     getElement("messages").focus();
-  } else if (event.key === "/") {
+  } else if (isSearchShortcut) {
     if (openTip && !search.checkVisibility()) closeReader();
     search.focus();
   } else if (event.key === "Escape" && openTip) {
     closeReader();
   } else if (event.key === "ArrowDown" && event.target === document.body) {
-    focusFirstRow();
+    focusNearestRow();
   } else {
     return;
   }
@@ -167,10 +164,10 @@ const clickActions = {
   "select-omitted": list.selectOmittedTips,
   "show-newer": () => list.showNewestTips().then(focusFirstRow),
   "show-older": list.showOlderTips,
-  "delete-selected": deleteSelectedTips,
+  "delete-selected": () => deleteTips(formatCount(selectedSequences.size, "tip"), [...selectedSequences]),
   "close": closeReader,
   "mark-unread": () => openTip && markUnread(openTip),
-  "delete": () => openTip && deleteOpenTip(openTip),
+  "delete": () => openTip && deleteTips(`tip ${openTip.sequence}`, [openTip.sequence]),
   "cancel-delete": () => deleteDialog.close(),
   "confirm-delete": runPendingDeletion,
   "dismiss": dismissNotices,

@@ -3,6 +3,7 @@
 import { cloneTemplate, getElement, selectElement, setText } from "./dom.js";
 import { openTip } from "./reader.js";
 import { selectedSequences } from "./selection.js";
+import { isShortcut } from "./shortcuts.js";
 import { formatHour, formatTitle, setHighlightedText } from "./text.js";
 
 /** A preview starts at most this many characters before the first match. */
@@ -17,10 +18,26 @@ const scrollArea = getElement("list-area");
 export const rows = new Map();
 /** The start of the range that the next click with Shift selects. */
 let lastCheckedSequence = null;
+/** The keyboard's position: the tip whose row had the focus last. It may have been deleted since. */
+let focusedSequence = Infinity;
 
 /** Returns the row that contains `element`. */
 export function findRow(element) {
   return rows.get(Number(element?.closest("#tips > li")?.dataset.sequence));
+}
+
+/** Returns the row of `sequence`, or else the next older one, or else the oldest. */
+function findNearestRow(sequence) {
+  const listedRows = [...list.children].map(findRow);
+  return listedRows.find((row) => row.tip.sequence <= sequence) ?? listedRows.at(-1);
+}
+
+/**
+ * Focuses the row that is nearest to `sequence`, or the search box if there is none.
+ * @param {number} [sequence] @param {FocusOptions} [options]
+ */
+export function focusNearestRow(sequence = focusedSequence, options = {}) {
+  (findNearestRow(sequence)?.button ?? getElement("search")).focus(options);
 }
 
 /** Returns whether the user would notice if rows left the list. */
@@ -58,7 +75,7 @@ export function renderRows(tips) {
   if (focusedRow && !focusedRow.item.isConnected) {
     // Each further part of a long tip gives it a new row.
     const successor = tips.find((tip) => tip.first_sequence === focusedRow.tip.first_sequence);
-    rows.get(successor?.sequence)?.button.focus({ preventScroll: true });
+    focusNearestRow((successor ?? focusedRow.tip).sequence, { preventScroll: true });
   }
   if (anchor) scrollArea.scrollTop = anchor.offsetTop - anchorOffset;
   updateTabStop();
@@ -99,7 +116,10 @@ export function updateTabStop() {
   }
 }
 
-list.addEventListener("focusin", updateTabStop);
+list.addEventListener("focusin", ({ target }) => {
+  focusedSequence = findRow(target).tip.sequence;
+  updateTabStop();
+});
 
 list.addEventListener("click", ({ target, shiftKey }) => {
   if (!(target instanceof HTMLInputElement)) return;
@@ -115,7 +135,7 @@ list.addEventListener("click", ({ target, shiftKey }) => {
 
 list.addEventListener("keydown", (event) => {
   const { item, checkbox } = findRow(event.target);
-  if (event.key === "x" && !event.ctrlKey && !event.metaKey) checkbox.click();
+  if (isShortcut(event, "x", "KeyX")) checkbox.click();
   const target = {
     ArrowDown: item.nextElementSibling,
     ArrowUp: item.previousElementSibling,
