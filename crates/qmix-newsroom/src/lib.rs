@@ -74,7 +74,7 @@ pub use backup::{restore_backup, restore_encrypted_backup, restore_inbox, write_
 pub use follower::{CascadeProgress, Follower, FollowerMonitor};
 pub use inbox::{
     Inbox, Notice, ReplyRefusal, ReplySlot, ReplyState, StoredReply, StoredTip, Thread,
-    ThreadPosition, TipCounts, TipFilter,
+    ThreadPosition, TipCounts, TipFilter, normalize_reply_text,
 };
 pub use key::{KeyFormatError, NewsroomKey, NewsroomPublicKey};
 pub use key_ring::{KeyProblem, KeyRing, find_mailbox};

@@ -36,7 +36,7 @@ use conversion::{FileAccess, open_and_convert};
 pub(super) use cursors::Cursors;
 pub use notices::Notice;
 use qmix_client::files::is_file_at_path;
-pub use replies::{ReplyRefusal, ReplySlot, ReplyState, StoredReply};
+pub use replies::{ReplyRefusal, ReplySlot, ReplyState, StoredReply, normalize_reply_text};
 use schema::{APPLICATION_ID, FORMAT_VERSION, is_empty_database, migrate_database, read_format};
 use search::SearchCache;
 pub use search::TipFilter;

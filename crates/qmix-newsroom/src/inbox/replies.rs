@@ -103,12 +103,16 @@ pub(super) fn mark_pending_replies_as_posting(transaction: &Connection) -> rusql
     transaction.execute(sql, [ReplyState::Posting.to_json()]).map(drop)
 }
 
+/// Returns `text` without surrounding white space, and with line feeds as line endings.
+pub fn normalize_reply_text(text: &str) -> String {
+    text.trim().replace("\r\n", "\n").replace('\r', "\n")
+}
+
 impl Inbox {
-    /// Durably adds `text`, without surrounding white space and with line feeds as line endings, to
-    /// the thread of tip `sequence`. If the thread ends with an equal, unpublished reply, it returns
-    /// that one, so a retry is safe.
+    /// Durably adds `text`, after [`normalize_reply_text`], to the thread of tip `sequence`. If the
+    /// thread ends with an equal, unpublished reply, it returns that one, so a prompt retry is safe.
     pub fn queue_reply(&self, sequence: u64, text: &str) -> Result<StoredReply, NewsroomError> {
-        let text = text.trim().replace("\r\n", "\n").replace('\r', "\n");
+        let text = normalize_reply_text(text);
         match text.len() {
             0 => return Err(ReplyRefusal::Empty.into()),
             1..=MAX_REPLY_TEXT_BYTES => {}

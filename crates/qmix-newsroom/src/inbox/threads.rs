@@ -122,6 +122,11 @@ impl Inbox {
         })
     }
 
+    /// Returns the newest tip of `thread_id`, or `None` if all have been deleted.
+    pub fn find_thread_tip(&self, thread_id: u64) -> Result<Option<u64>, NewsroomError> {
+        self.run(|connection| Ok(list_thread_sequences(connection, thread_id)?.into_iter().max()))
+    }
+
     /// Returns the default if damage makes the tip or its thread unreadable.
     pub fn get_thread_position(&self, sequence: u64) -> Result<ThreadPosition, NewsroomError> {
         let read_position = |connection: &Connection| {

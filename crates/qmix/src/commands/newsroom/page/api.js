@@ -13,7 +13,12 @@ import { fetchVerified } from "./request.js";
 
 /**
  * @typedef {object} Thread See `get_thread` in thread_api.rs.
+ * @property {number} thread_id
  * @property {string} digest
+ * @property {number} sequence The tip by which it was requested.
+ * @property {number} last_reply_id
+ * @property {number} max_reply_bytes
+ * @property {boolean} [is_deleted] Set by the page.
  * @property {boolean} is_key_replaced
  * @property {number} tip_count
  * @property {Tip[]} tips
@@ -46,4 +51,12 @@ export async function requestApi(path, { query, body, ...options } = {}) {
   const response = await fetchVerified(buildUrl(path, query), { ...options, headers, body: JSON.stringify(body) });
   if (!response.ok) throw new Error(await response.text(), { cause: response.status });
   return response;
+}
+
+/**
+ * @param {{ thread_id: number, digest: string }} thread
+ * @returns {Promise<number | null>} The sequence of one of its tips, unless all have been deleted.
+ */
+export async function findThreadTip({ thread_id, digest }) {
+  return (await requestApi(`thread-tips/${thread_id}`, { query: { digest } })).json();
 }

@@ -4,8 +4,8 @@ import { buildUrl, getSession, requestApi, switchSession } from "./api.js";
 import { confirmReplyDeletion, confirmTipDeletion, deleteDialog, runPendingDeletion } from "./deletion.js";
 import { formatCount, getElement, setOptionalText } from "./dom.js";
 import * as list from "./list.js";
-import { openTip, refreshReader, showTip } from "./reader.js";
-import { submitReply } from "./reply_form.js";
+import { isReaderOpen, openTip, refreshReader, removeOpenTip, showTip } from "./reader.js";
+import { refreshDrafts, submitReply } from "./reply_form.js";
 import { verifyServer } from "./request.js";
 import { findRow, focusNearestRow, updateTabStop } from "./rows.js";
 import { selectedSequences, storeSelection } from "./selection.js";
@@ -33,7 +33,7 @@ async function enterSession(status) {
   listedRevision = null;
   if (isSameInbox) return;
   deleteDialog.close();
-  showTip(null);
+  removeOpenTip("The program has started with another inbox, so this tip is closed.");
   list.clearList();
   setOptionalText("error-notice", "");
 }
@@ -49,6 +49,7 @@ async function refreshTips(status) {
   if (status.revision === listedRevision) return;
   await refreshOpenTip();
   await list.refreshList(status);
+  await refreshDrafts();
   listedRevision = status.revision;
 }
 
@@ -89,8 +90,8 @@ function deleteTips(description, sequences) {
   });
 }
 
-async function sendReply({ sequence }) {
-  if (!(await submitReply(sequence))) return;
+async function sendReply() {
+  if (!(await submitReply())) return;
   await refreshOpenTip();
   scrollToLastMessage();
 }
@@ -131,9 +132,9 @@ function handlePageKey(event) {
     if (event.key !== "Escape" || event.isComposing) return;
     getElement("messages").focus();
   } else if (isSearchShortcut) {
-    if (openTip && !search.checkVisibility()) closeReader();
+    if (isReaderOpen() && !search.checkVisibility()) closeReader();
     search.focus();
-  } else if (event.key === "Escape" && openTip) {
+  } else if (event.key === "Escape" && isReaderOpen()) {
     closeReader();
   } else if (event.key === "ArrowDown" && event.target === document.body) {
     focusNearestRow();
@@ -191,7 +192,7 @@ getElement("thread").addEventListener("click", ({ target }) => {
 });
 getElement("reply-form").addEventListener("submit", (event) => {
   event.preventDefault();
-  runAction(() => openTip && sendReply(openTip));
+  runAction(sendReply);
 });
 search.addEventListener("input", () => {
   clearTimeout(searchTimer);

@@ -1,26 +1,35 @@
 // The form for a reply. Drafts stay in this tab's memory, because browser storage is not encrypted.
 
-import { requestApi } from "./api.js";
-import { formatCount, getElement, setOptionalText, setText } from "./dom.js";
+import { findThreadTip, requestApi } from "./api.js";
+import { cloneTemplate, formatCount, getElement, selectElement, setOptionalText, setText } from "./dom.js";
+
+/**
+ * @typedef {object} Draft
+ * @property {string} text
+ * @property {import("./api.js").Thread} thread As it was last shown.
+ * @property {string} [error] Why its last submission has failed.
+ * @property {number} [lastReplyId] That of its thread at its first submission.
+ * @property {boolean} [isOrphaned] Its thread has been deleted.
+ */
 
 // A suspended program accepts connections and never answers.
 const SUBMIT_TIMEOUT_MS = 40_000;
+const NO_ANSWER_TEXT = "The program did not answer, so it may not have your reply. If you send the same text again, it is stored only once.";
+const DELETED_THREAD_TEXT = "This source has no tip in the inbox any more, so you cannot send a reply. Your draft stays in this tab.";
 
 const input = getElement("reply-text", HTMLTextAreaElement);
 const counter = getElement("reply-byte-counter");
 
-/** The unsent texts, by the digest of their thread. */
+/** @type {Map<string | undefined, Draft>} The unsent texts, by the digest of their thread. */
 const drafts = new Map();
-/** The tip and the error message for each draft whose submission has failed, by the digest of its thread. */
-const failedDrafts = new Map();
-/** The digest of the shown thread. */
-let draftKey = "";
-let byteLimit = 0;
+/** @type {import("./api.js").Thread | null} */
+let shownThread = null;
 let isSubmitting = false;
 
 const countBytes = () => new TextEncoder().encode(input.value.trim()).length;
 
 function renderByteCounter() {
+  const byteLimit = shownThread?.max_reply_bytes ?? 0;
   const excess = countBytes() - byteLimit;
   const count = `${countBytes().toLocaleString("en")} of ${byteLimit} bytes`;
   setText(counter, excess > 0 ? `${count}, ${excess.toLocaleString("en")} too many` : count);
@@ -29,65 +38,96 @@ function renderByteCounter() {
 }
 
 function showDraft() {
-  input.value = drafts.get(draftKey) ?? "";
-  setOptionalText("reply-error", failedDrafts.get(draftKey)?.message ?? "");
+  input.value = drafts.get(shownThread?.digest)?.text ?? "";
   renderByteCounter();
-  showFailedDrafts();
+  showError();
 }
 
-function showFailedDrafts() {
-  const hiddenDrafts = [...failedDrafts].filter(([key]) => key !== draftKey);
-  setOptionalText("draft-notice", hiddenDrafts.map(([, { sequence }]) => `The reply to tip ${sequence} is still a draft.`).join(" "));
+/** @param {string} [message] */
+function showError(message = drafts.get(shownThread?.digest)?.error ?? "") {
+  setOptionalText("reply-error", shownThread?.is_deleted ? DELETED_THREAD_TEXT : message);
 }
 
-/** Shows the draft for `thread`, or hides the form for null. */
+/** Reports the drafts outside the form that have failed, and shows those that no tip leads to. */
+function showOtherDrafts() {
+  const otherDrafts = [...drafts.values()].filter(({ thread }) => thread.digest !== shownThread?.digest);
+  const failedDrafts = otherDrafts.filter((draft) => draft.error && !draft.isOrphaned);
+  setOptionalText("draft-notice", failedDrafts.map(({ thread }) => `The reply to tip ${thread.sequence} is still a draft.`).join(" "));
+  const [container, orphanedDrafts] = [getElement("orphaned-drafts"), otherDrafts.filter((draft) => draft.isOrphaned)];
+  // Rendering equal drafts again would clear the text that the user is copying.
+  const digests = orphanedDrafts.map(({ thread }) => thread.digest).join();
+  if (container.dataset.digests !== digests) container.replaceChildren(...orphanedDrafts.map(renderOrphanedDraft));
+  container.dataset.digests = digests;
+  container.hidden = !digests;
+}
+
+/** @param {Draft} draft */
+function renderOrphanedDraft({ text, thread }) {
+  const item = cloneTemplate("orphaned-draft-template");
+  selectElement(item, "p").textContent = `Tip ${thread.sequence} is no longer in the inbox, so this draft cannot be sent:`;
+  selectElement(item, ".tip-text").textContent = text;
+  selectElement(item, "button").addEventListener("click", () => {
+    drafts.delete(thread.digest);
+    showOtherDrafts();
+  });
+  return item;
+}
+
+/** Finds the drafts whose thread has been deleted. */
+export async function refreshDrafts() {
+  for (const draft of [...drafts.values()]) draft.isOrphaned = !(await findThreadTip(draft.thread));
+  showOtherDrafts();
+}
+
+/** @param {import("./api.js").Thread | null} thread Shows its draft, or hides the form for null. */
 export function showReplyForm(thread) {
   getElement("reply-form").hidden = !thread;
-  const previousKey = draftKey;
-  [draftKey, byteLimit] = thread ? [thread.digest, thread.max_reply_bytes] : ["", 0];
-  if (draftKey !== previousKey) showDraft();
+  const [previousThread, draft] = [shownThread, drafts.get(thread?.digest)];
+  shownThread = thread;
+  if (draft && thread) Object.assign(draft, { thread, isOrphaned: thread.is_deleted });
+  if (thread?.digest !== previousThread?.digest) showDraft();
+  else if (thread?.is_deleted !== previousThread?.is_deleted) showError();
+  showOtherDrafts();
 }
 
 function findInputError() {
-  const excess = countBytes() - byteLimit;
+  const excess = countBytes() - (shownThread?.max_reply_bytes ?? 0);
   if (excess > 0) return `The reply was not sent: it is ${formatCount(excess, "byte")} too long. Shorten it, or split it into several replies.`;
   return countBytes() ? "" : "Write a reply first.";
 }
 
-/** Queues the draft as a reply to tip `sequence`. Returns whether the inbox has stored it. */
-export async function submitReply(sequence) {
+/** Queues the shown draft. Returns whether the inbox has stored it. */
+export async function submitReply() {
   if (isSubmitting) return false;
   input.focus();
-  setOptionalText("reply-error", findInputError());
-  if (findInputError()) return false;
-  const [key, text] = [draftKey, input.value];
+  showError(findInputError());
+  const draft = drafts.get(shownThread?.digest);
+  if (!draft || findInputError() || draft.thread.is_deleted) return false;
+  const { text, thread: { digest, sequence, last_reply_id } } = draft;
+  draft.lastReplyId ??= last_reply_id;
   isSubmitting = true;
   try {
-    await requestApi(`threads/${sequence}`, { method: "POST", body: { text }, signal: AbortSignal.timeout(SUBMIT_TIMEOUT_MS) });
+    const body = { text, digest, last_reply_id: draft.lastReplyId };
+    await requestApi(`threads/${sequence}`, { method: "POST", body, signal: AbortSignal.timeout(SUBMIT_TIMEOUT_MS) });
+    draft.error = "";
+    // A second Enter on the button lands in the box.
+    if (drafts.get(digest)?.text.trim() === text.trim()) drafts.delete(digest);
+    if (shownThread?.digest === digest) showDraft();
   } catch (error) {
-    const message = error instanceof Error && error.cause
-      ? `The reply was not sent: ${error.message}.`
-      : "The program did not answer. Your text is still here. Send it again unless it appears in the thread.";
-    failedDrafts.set(key, { sequence, message });
-    if (draftKey === key) setOptionalText("reply-error", message);
-    showFailedDrafts();
-    return false;
-  } finally {
-    isSubmitting = false;
+    draft.error = error instanceof Error && error.cause ? `The reply was not sent: ${error.message}.` : NO_ANSWER_TEXT;
+    showError();
   }
-  // A second Enter on the button lands in the box.
-  if (drafts.get(key)?.trim() === text.trim()) drafts.delete(key);
-  failedDrafts.delete(key);
-  if (draftKey === key) showDraft();
-  showFailedDrafts();
-  return true;
+  isSubmitting = false;
+  showOtherDrafts();
+  return !draft.error;
 }
 
 input.addEventListener("input", () => {
-  failedDrafts.delete(draftKey);
-  if (input.value.trim()) drafts.set(draftKey, input.value);
-  else drafts.delete(draftKey);
-  setOptionalText("reply-error", "");
+  if (!shownThread) return;
+  const draft = drafts.get(shownThread.digest) ?? { thread: shownThread, isOrphaned: shownThread.is_deleted };
+  if (input.value.trim()) drafts.set(shownThread.digest, Object.assign(draft, { text: input.value, error: "" }));
+  else drafts.delete(shownThread.digest);
+  showError();
   renderByteCounter();
 });
 // The second click of a double click would submit the emptied form.

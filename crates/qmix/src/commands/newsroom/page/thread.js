@@ -1,6 +1,6 @@
 // The other tips of the open tip's source, and the replies to them.
 
-import { requestApi } from "./api.js";
+import { findThreadTip, requestApi } from "./api.js";
 import { cloneTemplate, formatCount, getElement, setOptionalText, setText } from "./dom.js";
 import { showReplyForm } from "./reply_form.js";
 import { formatHour, formatTitle, setHighlightedText } from "./text.js";
@@ -14,7 +14,9 @@ const REPLY_STATES = {
   posting: ["Posting", "warning", () => "The network has not confirmed it yet. The program keeps trying."],
   posted: ["Posted", "", () => "The network has accepted it. Keep the program running until it is published."],
   published: ["Published", "success", () => "The source can read it for about 14 days. Nobody can tell whether they have."],
-  damaged: ["Damaged", "danger", () => "This reply has changed on the disk, so it cannot be shown or posted."],
+  damaged: ["Damaged", "danger", () => "This reply has changed on the disk, so it cannot be shown or posted. The source may have got it before that."],
+  deleted: ["Deleted", "danger", () =>
+    "It left the inbox with the source’s last tip before it showed as published, so the source may never get it."],
 };
 
 const list = getElement("thread");
@@ -55,6 +57,7 @@ function renderReply(item, reply) {
   item.querySelector(".badge").className = `badge ${className}`;
   setText(item.querySelector(".tip-text"), reply.text);
   setText(item.querySelector(".explanation"), explain(reply));
+  item.querySelector(".delete-reply").hidden = reply.state === "deleted";
 }
 
 /** Returns the item for a tip or a reply. */
@@ -92,7 +95,7 @@ export function clearThread() {
   renderThread();
 }
 
-/** Shows the thread of the open tip `sequence`, with the matches of `text` marked. */
+/** Shows the thread of tip `sequence`, with the matches of `text` marked. */
 export async function refreshThread(sequence, text) {
   const requestIndex = ++requestCount;
   const response = await (await requestApi(`threads/${sequence}`, { query: { text } })).json();
@@ -101,8 +104,25 @@ export async function refreshThread(sequence, text) {
   const isFirstResponse = !thread;
   [thread, shownRequestIndex] = [response, requestIndex];
   getElement("no-replies").hidden = Boolean(thread);
-  renderThread(sequence);
+  renderThread(openItem.hidden ? undefined : sequence);
   if (isFirstResponse && openItem.previousElementSibling) openItem.scrollIntoView();
+}
+
+/**
+ * Like `refreshThread`, after the open tip's deletion. If that was the thread's last tip, the replies
+ * that were not published stay on the page.
+ * @param {string} text
+ */
+export async function refreshRemainingThread(text) {
+  const requestedThread = thread;
+  if (!requestedThread || requestedThread.is_deleted) return;
+  const sequence = await findThreadTip(requestedThread);
+  if (thread !== requestedThread) return;
+  if (sequence) return refreshThread(sequence, text);
+  const replies = thread.replies.filter((reply) => !["published", "damaged"].includes(reply.state));
+  const deletedReplies = replies.map((reply) => ({ ...reply, after_sequence: 0, state: "deleted" }));
+  [thread, shownRequestIndex] = [{ ...thread, is_deleted: true, tip_count: 0, tips: [], replies: deletedReplies }, ++requestCount];
+  renderThread();
 }
 
 export function scrollToLastMessage() {
