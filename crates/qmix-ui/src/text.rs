@@ -18,20 +18,22 @@ pub fn decode_text(body: &[u8]) -> String {
                 '\r' if remainder.starts_with('\n') => {}
                 '\t' | '\n' => text.push(character),
                 '\0'..='\x1f' | '\x7f' => push_byte_escape(&mut text, character as u8),
-                '\u{80}'..='\u{9f}'
-                | '\u{61c}'
-                | '\u{200e}'
-                | '\u{200f}'
-                | '\u{2028}'..='\u{202e}'
-                | '\u{2066}'..='\u{2069}' => {
-                    text.extend(character.escape_unicode());
-                }
+                _ if is_control_or_reordering(character) => text.extend(character.escape_unicode()),
                 _ => text.push(character),
             }
         }
         chunk.invalid().iter().for_each(|&byte| push_byte_escape(&mut text, byte));
     }
     text
+}
+
+/// Returns whether `character` is a control character, separates lines or reorders text.
+pub fn is_control_or_reordering(character: char) -> bool {
+    character.is_control()
+        || matches!(
+            character,
+            '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}'
+        )
 }
 
 fn push_byte_escape(text: &mut String, byte: u8) {

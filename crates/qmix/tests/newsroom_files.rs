@@ -237,6 +237,23 @@ fn tips_stay_text_in_a_terminal_and_a_spreadsheet() {
 }
 
 #[test]
+fn json_export_has_the_exact_text_and_keeps_it_inert() {
+    let texts = ["-5 °C, said @José in C:\\x1b", "a,=1; +2\t@\r\n\x1b[2J\x7f\u{9b}\u{202e}\""];
+    let workspace = Workspace::new(&[texts[0].as_bytes(), texts[1].as_bytes(), b"\xff"]);
+    workspace.run_successfully("export --store inbox --format json --output tips");
+    let export = fs::read_to_string(workspace.get_path("tips")).unwrap();
+    let parse_text = |line| serde_json::from_str::<serde_json::Value>(line).unwrap()["text"].take();
+    let expected_texts = [Some(texts[0]), Some(texts[1]), None].map(serde_json::Value::from);
+    assert_eq!(Vec::from_iter(export.lines().map(parse_text)), expected_texts);
+    for field in [
+        r#""text":"-5 °C, said @José in C:\\x1b","#,
+        r#""text":"a,\u003d1; \u002b2\t@\r\n\u001b[2J\u007f\u009b\u202e\"","#,
+    ] {
+        assert!(export.contains(field), "{export}");
+    }
+}
+
+#[test]
 fn text_format_escapes_exactly_the_control_and_reordering_characters() {
     let characters = ('\0'..=char::MAX).filter(|&character| character != '\n');
     let escape_character = |character: char| match character {

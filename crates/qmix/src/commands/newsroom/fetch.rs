@@ -116,7 +116,7 @@ impl Arguments {
     }
 
     async fn fetch_tips(&self, mailbox: OpenMailbox, start_time: Instant) -> Result<()> {
-        let format = if self.json { TipFormat::Json } else { TipFormat::Text };
+        let format = if self.json { TipFormat::CompactJson } else { TipFormat::Text };
         let (output, inbox) = (RecordOutput::open_stdout()?, mailbox.inbox.clone());
         let interruption = Interruption::install_handler();
         let mut printer =

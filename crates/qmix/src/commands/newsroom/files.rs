@@ -54,7 +54,7 @@ pub struct ListArguments {
 impl ListArguments {
     pub fn run(self, unlocker: &mut Unlocker) -> Result<()> {
         let inbox = self.store.open_inbox(unlocker)?;
-        let format = if self.json { TipFormat::Json } else { TipFormat::Text };
+        let format = if self.json { TipFormat::CompactJson } else { TipFormat::Text };
         let sequences = inbox.find_tips(&TipFilter::default())?;
         match write_tips(&inbox, sequences, format, io::stdout().lock(), || ()) {
             Ok(damage) => Ok(damage.map_or_else(|| inbox.verify_tip_count(0), Err)?),

@@ -5,16 +5,23 @@ use std::io::{self, BufWriter, Write};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use qmix_newsroom::{Inbox, NewsroomError, StoredReply, StoredTip, transcode_body};
 pub use qmix_ui::text::decode_text;
-use qmix_ui::text::split_before_byte;
+use qmix_ui::text::{is_control_or_reordering, split_before_byte};
 use serde_json::json;
+
+/// A spreadsheet evaluates a cell that starts with one of these.
+const FORMULA_CHARACTERS: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum TipFormat {
     /// A table for spreadsheets
     Csv,
-    /// One JSON object per line, with the exact bytes of the tip
+    /// One JSON object per line, with the exact text and the exact bytes of the tip
     Json,
+    /// Like `Json` without the text, for the commands that print to programs.
+    #[value(skip)]
+    #[serde(skip)]
+    CompactJson,
     /// Plain text
     Text,
 }
@@ -44,8 +51,8 @@ impl<W: Write> TipWriter<W> {
         let (tip_id, received_at) = (hex::encode(tip.tip_id.0), format_time(tip.received_at));
         let output = &mut self.output;
         match self.format {
-            TipFormat::Json => {
-                // No value can contain a character that JSON escapes.
+            TipFormat::Json | TipFormat::CompactJson => {
+                // No value but the text can contain a character that JSON escapes.
                 let body = BASE64_STANDARD.encode(&tip.body);
                 write!(output, r#"{{"body_base64":"{body}","is_read":{is_read},"#)?;
                 if may_repeat {
@@ -53,6 +60,11 @@ impl<W: Write> TipWriter<W> {
                 }
                 write!(output, r#""missing_part_count":{missing_part_count},"#)?;
                 write!(output, r#""number":{sequence},"received_at":"{received_at}","#)?;
+                if self.format == TipFormat::Json {
+                    let body = transcode_body(&tip.body);
+                    let text = str::from_utf8(&body).map_or("null".into(), quote_json_string);
+                    write!(output, r#""text":{text},"#)?;
+                }
                 write!(output, r#""thread":{},"#, json!(tip.thread_id))?;
                 writeln!(output, r#""tip_id":"{tip_id}"}}"#)
             }
@@ -76,10 +88,10 @@ impl<W: Write> TipWriter<W> {
         }
     }
 
-    /// Writes JSON in that format, and text in any other.
+    /// Writes JSON in [`TipFormat::CompactJson`], and text in any other.
     pub fn write_reply(&mut self, reply: &StoredReply) -> io::Result<()> {
         let (written_at, state) = (format_time(reply.written_at), reply.state.get_name());
-        if self.format == TipFormat::Json {
+        if self.format == TipFormat::CompactJson {
             let object = json!({
                 "body_base64": BASE64_STANDARD.encode(&reply.text),
                 "reply": reply.reply_id,
@@ -145,6 +157,23 @@ fn format_time(unix_seconds: u64) -> String {
     humantime::format_rfc3339_seconds(time).to_string()
 }
 
+/// Returns a JSON string that decodes to exactly `text`. It also escapes the characters on which a
+/// terminal acts, and a formula character after a separator, for a spreadsheet that opens it as CSV.
+fn quote_json_string(text: &str) -> String {
+    let (mut quoted, mut is_cell_start) = (String::with_capacity(text.len()), false);
+    for character in json!(text).to_string().chars() {
+        if is_control_or_reordering(character)
+            || (is_cell_start && FORMULA_CHARACTERS.contains(&character))
+        {
+            quoted += &format!("\\u{:04x}", u32::from(character));
+        } else {
+            quoted.push(character);
+        }
+        is_cell_start = matches!(character, ',' | ';') || (is_cell_start && character == ' ');
+    }
+    quoted
+}
+
 /// Quotes `text` as a CSV field. A spreadsheet would evaluate or convert a cell that does not start
 /// with a letter, so an apostrophe precedes such a text.
 ///
@@ -162,7 +191,7 @@ fn quote_cell(text: &str) -> String {
         let (_, suffix) = split_before_byte(remainder, |byte| matches!(byte, b';' | b'\t' | b'\n'));
         let suffix = suffix.trim_start_matches([';', '\t', '\n', ' ', '"']);
         cell.push_str(&remainder[..remainder.len() - suffix.len()]);
-        if suffix.starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠']) {
+        if suffix.starts_with(FORMULA_CHARACTERS) {
             cell.push('\'');
         }
         remainder = suffix;

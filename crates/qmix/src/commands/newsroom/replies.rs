@@ -104,7 +104,7 @@ impl ThreadArguments {
         let (sequences, replies) = thread.unwrap_or((vec![sequence], Vec::new()));
         let indexes = HashMap::<_, _>::from_iter(sequences.iter().copied().zip(0..));
         let mut replies = replies.iter().peekable();
-        let format = if self.json { TipFormat::Json } else { TipFormat::Text };
+        let format = if self.json { TipFormat::CompactJson } else { TipFormat::Text };
         let mut writer = TipWriter::new(format, io::stdout().lock())?;
         let tip_result = inbox.visit_selected_tips(&sequences, |tip| {
             let is_earlier = |reply: &&StoredReply| {

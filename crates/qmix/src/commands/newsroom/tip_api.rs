@@ -259,7 +259,9 @@ async fn export_tips(
     });
     let (content_type, disposition) = match format {
         TipFormat::Csv => ("text/csv; charset=utf-8", "attachment; filename=tips.csv"),
-        TipFormat::Json => ("application/jsonl", "attachment; filename=tips.jsonl"),
+        TipFormat::Json | TipFormat::CompactJson => {
+            ("application/jsonl", "attachment; filename=tips.jsonl")
+        }
         TipFormat::Text => ("text/plain; charset=utf-8", "attachment; filename=tips.txt"),
     };
     let headers =
