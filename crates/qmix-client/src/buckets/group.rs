@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use futures_util::TryFutureExt;
 use qmix_protocol::committee::Committee;
 use qmix_protocol::context::encode;
@@ -13,6 +14,7 @@ use qmix_protocol::{BatchNumber, MemberIndex};
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep_until};
 
+use super::backoff::Backoff;
 use super::connection::MultiplexedConnection;
 use super::latencies::MIN_HEDGE_DELAY;
 use crate::connection::{ConnectionError, decode_body};
@@ -24,6 +26,7 @@ type SharedConnection = Arc<OnceCell<Result<MultiplexedConnection, Arc<Connectio
 struct Endpoint {
     relay: RelayDescriptor,
     connection: SharedConnection,
+    backoff: Backoff,
     received_bytes: Arc<AtomicU64>,
     first_request_time: Option<Instant>,
     /// The last certificate request got no answer, and no batch has arrived since.
@@ -51,6 +54,7 @@ impl ExitGroup {
             Mutex::new(Endpoint {
                 relay: relay.clone(),
                 connection: Arc::default(),
+                backoff: Backoff::default(),
                 received_bytes: Arc::default(),
                 first_request_time: None,
                 has_failed: false,
@@ -69,7 +73,7 @@ impl ExitGroup {
             if (&endpoint.relay.identity, &endpoint.relay.public_address)
                 != (&relay.identity, &relay.public_address)
             {
-                endpoint.connection = Arc::default();
+                (endpoint.connection, endpoint.backoff) = Default::default();
             }
             endpoint.relay = relay.clone();
         }
@@ -129,7 +133,8 @@ impl ExitGroup {
         receiver.wait_for(|latest| latest.0 >= batch).await.expect("self holds the sender").1
     }
 
-    /// Posts `request` to `member` under `buckets/{route}`. The caller sets the timeout.
+    /// Posts `request` to `member` under `buckets/{route}`. The caller sets the timeout. After repeated
+    /// failures to connect, it fails at once for up to 10 s.
     pub async fn post<T: BorshDeserialize>(
         &self,
         member: MemberIndex,
@@ -137,43 +142,67 @@ impl ExitGroup {
         request: &impl BorshSerialize,
     ) -> Result<T, ConnectionError> {
         let path = format!("/v1/cascades/{}/buckets/{route}", self.committee.cascade);
-        let send_request = async |shared: SharedConnection| {
-            let relay = self.lock_endpoint(member).relay.clone();
-            let received_bytes = self.lock_endpoint(member).received_bytes.clone();
-            let proxy = self.proxy.as_deref();
-            let open =
-                || MultiplexedConnection::open(&relay, proxy, received_bytes).map_err(Arc::new);
-            let connection = shared.get_or_init(open).await.as_ref();
-            let connection =
-                connection.map_err(|error| ConnectionError::Http(error.clone().into()))?;
-            let body = connection.post(&path, encode(request).into()).await?;
-            decode_body(&body)
-        };
+        let body = Bytes::from(encode(request));
         self.lock_endpoint(member).first_request_time.get_or_insert_with(Instant::now);
-        let shared = self.get_connection(member);
-        let is_reused = shared.initialized();
-        match send_request(shared.clone()).await {
-            // A member that is closing an idle connection refuses new requests on it.
-            Err(ConnectionError::Http(_)) if is_reused => {
-                self.discard_connection(member, &shared);
-                send_request(self.get_connection(member)).await
+        let shared = self.lock_endpoint(member).connection.clone();
+        if let Some(Ok(connection)) = shared.get() {
+            match connection.post(&path, body.clone()).await {
+                // A member that is closing an idle connection refuses new requests on it.
+                Err(ConnectionError::Http(_)) => self.discard_connection(member, &shared, None),
+                result => return self.decode_response(member, result),
             }
-            result => result,
         }
+        self.post_on_new_connection(member, &path, body).await
     }
 
-    fn get_connection(&self, member: MemberIndex) -> SharedConnection {
-        let connection = &mut self.lock_endpoint(member).connection;
-        if connection.get().is_some_and(Result::is_err) {
-            *connection = Arc::default();
-        }
-        connection.clone()
+    async fn post_on_new_connection<T: BorshDeserialize>(
+        &self,
+        member: MemberIndex,
+        path: &str,
+        body: Bytes,
+    ) -> Result<T, ConnectionError> {
+        let wrap_error = |error: Arc<ConnectionError>| ConnectionError::Http(error.into());
+        let (shared, relay, received_bytes) = {
+            let endpoint = self.lock_endpoint(member);
+            endpoint.backoff.check_delay().map_err(wrap_error)?;
+            (endpoint.connection.clone(), endpoint.relay.clone(), endpoint.received_bytes.clone())
+        };
+        let proxy = self.proxy.as_deref();
+        let open = || MultiplexedConnection::open(&relay, proxy, received_bytes).map_err(Arc::new);
+        let error = match shared.get_or_init(open).await {
+            Ok(connection) => match connection.post(path, body).await {
+                Err(error @ ConnectionError::Http(_)) => Arc::new(error),
+                result => return self.decode_response(member, result),
+            },
+            Err(error) => error.clone(),
+        };
+        self.discard_connection(member, &shared, Some(error.clone()));
+        Err(wrap_error(error))
     }
 
-    fn discard_connection(&self, member: MemberIndex, failed: &SharedConnection) {
-        let connection = &mut self.lock_endpoint(member).connection;
-        if Arc::ptr_eq(connection, failed) {
-            *connection = Arc::default();
+    /// Any response, even with an error status, shows that `member` can be reached.
+    fn decode_response<T: BorshDeserialize>(
+        &self,
+        member: MemberIndex,
+        response: Result<Bytes, ConnectionError>,
+    ) -> Result<T, ConnectionError> {
+        self.lock_endpoint(member).backoff = Backoff::default();
+        decode_body(&response?)
+    }
+
+    /// `error` delays the next connection. Concurrent requests that share `failed` count once.
+    fn discard_connection(
+        &self,
+        member: MemberIndex,
+        failed: &SharedConnection,
+        error: Option<Arc<ConnectionError>>,
+    ) {
+        let mut endpoint = self.lock_endpoint(member);
+        if Arc::ptr_eq(&endpoint.connection, failed) {
+            endpoint.connection = Arc::default();
+            if let Some(error) = error {
+                endpoint.backoff.record_failure(error);
+            }
         }
     }
 

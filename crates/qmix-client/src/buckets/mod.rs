@@ -1,5 +1,6 @@
 //! Verified downloads from an exit group, for newsrooms and for bucket stores that refill.
 
+mod backoff;
 mod connection;
 mod fetcher;
 mod first_pages;

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use qmix_client::buckets::ExitGroup;
 use qmix_newsroom::{Follower, FollowerMonitor};
+use qmix_protocol::{Epoch, MemberIndex};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::exit_group::{CASCADE, MockExitGroup, TIMEOUT, Workspace, build_entries};
+use crate::exit_group::{CASCADE, CONTEXT, MockExitGroup, TIMEOUT, Workspace, build_entries};
 
 async fn wait_for_batch(monitor: &FollowerMonitor, batch: u64) {
     while monitor.get_progress()[0].stored_batch.0 < batch {
@@ -107,4 +109,47 @@ async fn new_mailbox_does_not_wait_for_batches_that_predate_it() {
     group.modify_directory(|directory| directory.mailboxes[0].added_version = 2);
     group.requests.stalled_batch.send_replace(3);
     group.run_follower(Follower::start_download, &Workspace::new().inbox).await;
+}
+
+#[tokio::test]
+async fn connections_to_a_member_that_is_down_back_off_to_ten_seconds() {
+    const REQUEST_INTERVAL: Duration = Duration::from_millis(250);
+    let mock = MockExitGroup::start(&[]).await;
+    let mut cascade = mock.directory.borrow().cascades[0].clone();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut address = listener.local_addr().unwrap().to_string();
+    std::mem::swap(&mut cascade.groups[0][0].public_address, &mut address);
+    let committee = cascade.build_committees(CONTEXT.network).unwrap().remove(0);
+    let group = ExitGroup::new(committee, &cascade.groups[0], None);
+    let send_request = || group.post::<Epoch>(MemberIndex(0), "reply-expiry", &());
+
+    tokio::time::pause();
+    let mut connection_times = Vec::new();
+    let close_connections = async {
+        loop {
+            listener.accept().await.unwrap();
+            connection_times.push(Instant::now());
+        }
+    };
+    let send_requests = async {
+        let end_time = Instant::now() + Duration::from_secs(600);
+        while Instant::now() < end_time {
+            assert!(join_all([(); 3].map(|()| send_request())).await.iter().all(Result::is_err));
+            sleep(REQUEST_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        _ = close_connections => {}
+        () = send_requests => {}
+    }
+    // A delay is 5 to 10 s, after five shorter ones.
+    assert!((55..=126).contains(&connection_times.len()), "{}", connection_times.len());
+    let max_delay = connection_times.windows(2).map(|times| times[1] - times[0]).max().unwrap();
+    assert!(max_delay < Duration::from_secs(11), "{max_delay:?}");
+
+    sleep(Duration::from_secs(10)).await;
+    tokio::time::resume();
+    let network = watch::Sender::default();
+    tokio::spawn(forward_connections(listener, address, network.clone()));
+    assert_eq!(send_request().await.unwrap(), Epoch(0));
 }
