@@ -32,6 +32,7 @@ def test_select_all_omits_an_arrival_that_was_never_shown(
     server: Server, page: Page, arrival: str
 ) -> None:
     insert_tips(server.store, ["lottery junk"] * 100)
+    expect(get_row(page, 100)).to_be_visible()
     page.get_by_label("Search tips").fill("lottery")
     expect(page.locator("#result-count")).to_have_text("100 results")
     if arrival == "newer_tips_button":
