@@ -392,6 +392,7 @@ def test_fetch_reports_a_damaged_reply(
         database.execute("UPDATE replies SET record = x'00'")
     result = run_command("fetch", "--config", devnet.config, *files)
     assert "reply 1 in thread 1 is damaged" in result.stderr
+    assert "the source may or may not have it" in result.stderr
 
 
 def test_error_names_a_read_only_mount(files: list[Argument], tmp_path: Path) -> None:

@@ -119,7 +119,7 @@ pub fn restore_inbox(
     if log_path.metadata().is_ok_and(|log| log.len() > 0) && !inbox_path.exists() {
         let reason = "this log has the last changes of the inbox that had this path; if you have \
                       moved that inbox, rename the log to its new path with the ending -wal, or \
-                      else delete the log";
+                      else move the log to another directory, and keep it in case that inbox reappears";
         return Err(FileError::invalid(&log_path, reason).into());
     }
     let to_error = NewsroomError::for_database(path);

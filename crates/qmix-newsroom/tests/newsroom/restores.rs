@@ -311,6 +311,7 @@ fn restore_removes_the_log_of_a_lost_inbox_only_if_that_is_empty() {
     fs::rename(&path, &moved_path).unwrap();
     let error = restore_backup(&backup, &key, &path, drop).unwrap_err();
     assert!(error.to_string().contains("inbox-wal: this log has the last changes"), "{error}");
+    assert!(!error.to_string().contains("delete"), "the log may be a tip's only copy: {error}");
 
     fs::rename(&moved_path, &path).unwrap();
     store_tips(&workspace.inbox, 1, b"this empties the log");

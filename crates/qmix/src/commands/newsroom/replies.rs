@@ -125,8 +125,8 @@ pub fn report_pending_replies(inbox: &Inbox) -> Result<()> {
     let replies = inbox.list_replies()?;
     for reply in replies.iter().filter(|reply| reply.state == ReplyState::Damaged) {
         errln!(
-            "warning: reply {} in thread {} is damaged and may never have been posted; write it again, \
-             and end this report with `qmix newsroom delete-reply`",
+            "warning: reply {} in thread {} is damaged, and the source may or may not have it, so a new \
+             one could repeat it; `qmix newsroom delete-reply` ends this report",
             reply.reply_id,
             reply.thread_id
         );
