@@ -13,9 +13,10 @@ type ExcludedMembers = &'static [&'static [u8]];
 const EXCLUDED_MEMBERS_ONE_FAULT: ExcludedMembers = &[&[0], &[1], &[2], &[3]];
 
 /// How a group takes a batch through its layers. A cascade keeps its plan for life, since its seeds
-/// are bound to the order.
+/// are bound to the order, and a batch that was cut in two ways would have two sets of steps.
 struct LayerPlan {
     excluded_pairs: ExcludedMembers,
+    max_slice_count: u8,
 }
 
 /// The plans of `layer_order` 1 and up. See `journal/layer-order.md`.
@@ -28,6 +29,7 @@ const PLANS: [LayerPlan; LayerLayout::LATEST_ORDER as usize] = [
             &[0, 5], &[0, 2], &[2, 3], &[2, 6], &[3, 6], &[5, 6], &[3, 5],
             &[3, 4], &[4, 6], &[0, 6], &[1, 6], &[0, 1], &[1, 3], &[0, 3],
         ],
+        max_slice_count: 8,
     },
     // No member joins more than three times. Five paths carry three fragments of each slice.
     LayerPlan {
@@ -36,6 +38,7 @@ const PLANS: [LayerPlan; LayerLayout::LATEST_ORDER as usize] = [
             &[3, 5], &[3, 4], &[2, 4], &[2, 3], &[3, 6], &[2, 6], &[2, 5],
             &[5, 6], &[1, 5], &[1, 6], &[1, 4], &[0, 4], &[4, 6], &[0, 6],
         ],
+        max_slice_count: 8,
     },
     // No path carries more than two fragments of a slice, which are one copy of it.
     LayerPlan {
@@ -44,6 +47,7 @@ const PLANS: [LayerPlan; LayerLayout::LATEST_ORDER as usize] = [
             &[0, 6], &[3, 6], &[3, 4], &[0, 4], &[0, 5], &[0, 3], &[3, 5],
             &[1, 5], &[1, 3], &[2, 3], &[2, 5], &[5, 6], &[4, 6], &[4, 5],
         ],
+        max_slice_count: 16,
     },
 ];
 
@@ -51,6 +55,7 @@ const PLANS: [LayerPlan; LayerLayout::LATEST_ORDER as usize] = [
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LayerLayout {
     excluded_members: ExcludedMembers,
+    max_slice_count: u8,
 }
 
 impl LayerLayout {
@@ -75,7 +80,7 @@ impl LayerLayout {
                 return Err(CryptoError::UnsupportedFaultCount { fault_count, layer_count });
             }
         };
-        Ok(Self { excluded_members })
+        Ok(Self { excluded_members, max_slice_count: plan.max_slice_count })
     }
 
     pub fn fault_count(&self) -> usize {
@@ -84,6 +89,11 @@ impl LayerLayout {
 
     pub fn layer_count(&self) -> usize {
         self.excluded_members.len()
+    }
+
+    /// Returns the upper bound on the slices of a batch.
+    pub fn max_slice_count(&self) -> u8 {
+        self.max_slice_count
     }
 
     pub fn member_count(&self) -> usize {

@@ -8,8 +8,6 @@ use crate::ids::BatchNumber;
 pub const BATCH_WINDOW: u64 = 32;
 /// The outputs of this many retired batches stay available to slower members.
 const RETAINED_OUTPUT_COUNT: u64 = 4;
-/// Upper bound on the slices of a batch.
-pub const MAX_SLICE_COUNT: u8 = 8;
 /// Interval at which a member requests what it lacks, and repeats its signatures and certificates.
 /// No batch waits for it unless a message was lost.
 pub const RETRY_INTERVAL: Duration = Duration::from_secs(2);

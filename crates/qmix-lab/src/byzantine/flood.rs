@@ -15,7 +15,6 @@ use qmix_protocol::entry::{
 };
 use qmix_protocol::repair::{self, CopyId, CopyRequest};
 use qmix_protocol::transfer::{self, ObjectId, Part};
-use qmix_protocol::window::MAX_SLICE_COUNT;
 use qmix_protocol::{
     BatchNumber, Epoch, GroupIndex, Input, MemberIndex, Message, Peer, Time, agreement, handoff,
 };
@@ -102,7 +101,7 @@ impl Flood {
         let batch =
             BatchNumber((retired_batch.0 + 4).saturating_sub(adversary.rng.random_range(0..8)));
         let step = committee.iter_joins(adversary.own_index()).choose(&mut adversary.rng);
-        let slice = adversary.rng.random_range(0..MAX_SLICE_COUNT);
+        let slice = adversary.rng.random_range(0..committee.layout.max_slice_count());
         let parts = [Part::Hashes, Part::Input, Part::Output, Part::Handoff].into_iter();
         let parts = parts.chain(step.map(|step| Part::Step { step: step as u8, slice }));
         let objects =

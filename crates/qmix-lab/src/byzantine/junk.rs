@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use qmix_protocol::rate_limit::RateLimit;
 use qmix_protocol::transfer::{self, ObjectId, Part};
-use qmix_protocol::window::{BATCH_WINDOW, MAX_SLICE_COUNT};
+use qmix_protocol::window::BATCH_WINDOW;
 use qmix_protocol::{BatchNumber, Peer};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -57,7 +57,7 @@ fn choose_part(adversary: &mut Adversary, peer: Peer) -> Part {
     let steps = committee.iter_joins(peer.member).filter(|step| {
         peer.group == committee.group && committee.get_holders(step - 1).contains(own_index)
     });
-    let slice = adversary.rng.random_range(0..MAX_SLICE_COUNT);
+    let slice = adversary.rng.random_range(0..committee.layout.max_slice_count());
     let step = steps.choose(&mut adversary.rng);
     step.map_or(Part::Handoff, |step| Part::Step { step: step as u8, slice })
 }

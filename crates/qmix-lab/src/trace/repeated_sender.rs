@@ -16,7 +16,6 @@ use qmix_crypto::Digest;
 use qmix_crypto::packet::SelectorRanges;
 use qmix_newsroom::NewsroomKey;
 use qmix_protocol::directory::{Directory, Parameters};
-use qmix_protocol::window::MAX_SLICE_COUNT;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -110,7 +109,11 @@ pub fn run_command(arguments: Arguments) -> Result<bool> {
     let default_interval = Pacing::new(&Parameters::default(), false).get_slot_interval();
     let slot_interval = arguments.cover_interval.unwrap_or(default_interval);
     let packets_per_tip = arguments.tip_interval.div_duration_f64(slot_interval).max(1.0);
-    let slice_count = if arguments.only_exit_private { MAX_SLICE_COUNT } else { 1 };
+    let slice_count = if arguments.only_exit_private {
+        qmix_crypto::LayerLayout::new(2)?.max_slice_count()
+    } else {
+        1
+    };
     let mut rows = Vec::new();
     for is_zipf in [false, true] {
         let buckets = build_buckets(&arguments, if is_zipf { ZIPF_EXPONENT } else { 0.0 })?;

@@ -45,7 +45,7 @@ pub fn prepare_input(
             filter.filter_batch(batch, &input, MIXED_PACKET_BYTES, hash_element)
         }
     };
-    let slices = cut_slices(&filtered, cover_count, min_batch_size, group_count);
+    let slices = cut_slices(&filtered, cover_count, min_batch_size, group_count, committee.layout);
     (filtered.hashes, slices)
 }
 

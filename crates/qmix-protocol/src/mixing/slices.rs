@@ -1,10 +1,9 @@
 //! Cuts a filtered batch into slices, which pass through the layers independently.
 
 use bytes::Bytes;
-use qmix_crypto::hash_value;
+use qmix_crypto::{LayerLayout, hash_value};
 
 use crate::filter::FilteredBatch;
-use crate::window::MAX_SLICE_COUNT;
 
 /// A slice hides a packet only among its own packets. In a cascade of this many groups, the other
 /// groups' cuts make up for that.
@@ -20,9 +19,11 @@ pub fn cut_slices(
     cover_count: usize,
     min_batch_size: u32,
     group_count: usize,
+    layout: LayerLayout,
 ) -> Vec<Vec<Bytes>> {
     let packet_count = batch.packets.len();
-    let max_count = if group_count < MIN_SLICED_GROUP_COUNT { 1 } else { MAX_SLICE_COUNT.into() };
+    let max_count =
+        if group_count < MIN_SLICED_GROUP_COUNT { 1 } else { layout.max_slice_count().into() };
     let slice_count = (packet_count / min_batch_size as usize).clamp(1, max_count);
     let key = batch.hashes.compute_digest();
     let cover_flags = batch.reverse_indexes.iter().map(|&index| index < cover_count);

@@ -3,7 +3,6 @@
 use super::{ObjectId, Part};
 use crate::context::Context;
 use crate::ids::{GroupIndex, MemberSet, Peer};
-use crate::window::MAX_SLICE_COUNT;
 
 /// The members from which one member takes the fragments of an object.
 #[derive(Clone, Copy, Debug)]
@@ -28,8 +27,8 @@ pub fn get_senders(context: &Context, object: ObjectId, receiver: Peer) -> Optio
     let (group, committee) = (receiver.group, committees.get(receiver.group.index())?);
     match object {
         ObjectId::Batch(_, Part::Step { step, slice }) => {
-            let step = usize::from(step);
-            (slice < MAX_SLICE_COUNT && committee.get_joiner(step)? == receiver.member)
+            let (step, slice_count) = (usize::from(step), committee.layout.max_slice_count());
+            (slice < slice_count && committee.get_joiner(step)? == receiver.member)
                 .then(|| Senders { group, members: committee.get_holders(step - 1) })
         }
         ObjectId::Batch(_, Part::Handoff) => {
