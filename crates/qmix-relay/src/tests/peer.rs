@@ -4,11 +4,16 @@ use std::sync::Arc;
 
 use qmix_crypto::{IdentitySecret, OneTimePublicKey};
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
-use quinn::{ClientConfig, Connection, Endpoint, RecvStream, SendStream, ServerConfig};
+use quinn::{
+    ClientConfig, Connection, Endpoint, EndpointConfig, RecvStream, SendStream, ServerConfig,
+    TokioRuntime,
+};
 use tokio::io::AsyncReadExt;
 
 use super::fixture::Network;
+use crate::net::parity::ParityReceiver;
 use crate::net::tls::TlsIdentity;
+use crate::net::udp::{bind_socket, enlarge_receive_buffers};
 
 pub struct MockPeer {
     pub connection: Connection,
@@ -26,7 +31,17 @@ pub fn build_tls_config(network: &Network, identity: &IdentitySecret) -> rustls:
 pub fn listen_as(network: &Network, identity: &IdentitySecret) -> Endpoint {
     let config = TlsIdentity::new(identity).unwrap().build_peer_server_config();
     let config = ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(config).unwrap()));
-    Endpoint::server(config, network.get_descriptor(1).peer_address.parse().unwrap()).unwrap()
+    let socket = bind_socket(network.get_descriptor(1).peer_address.parse().unwrap()).unwrap();
+    let socket = Arc::<ParityReceiver>::default().wrap_socket(socket);
+    let mut endpoint_config = enlarge_receive_buffers(EndpointConfig::default());
+    endpoint_config.grease_quic_bit(false);
+    Endpoint::new_with_abstract_socket(
+        endpoint_config,
+        Some(config),
+        socket,
+        Arc::new(TokioRuntime),
+    )
+    .unwrap()
 }
 
 impl MockPeer {
