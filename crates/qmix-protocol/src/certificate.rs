@@ -25,13 +25,25 @@ pub struct BatchStatement {
     pub output_digest: Digest,
     /// Digest of the blob of input hashes that passed the replay filter.
     pub hashes_digest: Digest,
-    /// Digest of the group's ledger after this batch's decision.
+    /// Digest of the group's ledger after this batch's decision. See also [`Self::into_publication`].
     pub ledger_digest: Digest,
     /// Root of the bucket index, in the exit group only.
     pub bucket_root: Option<Digest>,
     /// At least the directory version in the group's key certificate for the batch's epoch, and
     /// never decreasing. A bucket store with an older directory deletes nothing of the batch.
     pub directory_version: u64,
+}
+
+impl BatchStatement {
+    /// Returns the statement that an exit member signs without promising that it stores the output.
+    /// Newsrooms accept either one. It names no ledger, so it cannot prove a checkpoint.
+    pub fn into_publication(self) -> Self {
+        Self { ledger_digest: Digest::default(), ..self }
+    }
+
+    pub fn is_publication(&self) -> bool {
+        self.ledger_digest == Digest::default()
+    }
 }
 
 impl Statement for BatchStatement {

@@ -98,8 +98,8 @@ pub enum Action {
         batch: BatchNumber,
         output: Blob,
     },
-    /// Gives a verified exit certificate to the bucket store. Certificates may repeat or skip
-    /// batches, and the output may follow later or never; the store refills gaps from its peers.
+    /// Gives a verified exit certificate or publication to the bucket store. Certificates may repeat or
+    /// skip batches, and the output may follow later or never; the store refills gaps from its peers.
     PublishOutput(BatchCertificate),
     /// Drops the shards of `object` that earlier actions queued for `to`. A driver may ignore it.
     CancelShards {

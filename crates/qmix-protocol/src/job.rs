@@ -3,7 +3,7 @@
 use std::fmt;
 
 use bytes::Bytes;
-use qmix_crypto::{Chunk, Digest, HandoffKey};
+use qmix_crypto::{Chunk, HandoffKey};
 
 use crate::api::InclusionResponse;
 use crate::blob::{Blob, BlobId, Manifest};
@@ -131,11 +131,6 @@ pub enum MixingOutput {
     Merged {
         batch: BatchNumber,
         output: MergedOutput,
-    },
-    Indexed {
-        batch: BatchNumber,
-        digest: Digest,
-        bucket_root: Digest,
     },
     Archived {
         epoch: Epoch,

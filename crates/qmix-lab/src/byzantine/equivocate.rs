@@ -5,14 +5,14 @@ use std::sync::Arc;
 use qmix_crypto::Digest;
 use qmix_protocol::agreement::{self, Phase, ViewMessage};
 use qmix_protocol::certificate::BatchStatement;
-use qmix_protocol::committee::{Certificate, MultiSignature, Statement};
+use qmix_protocol::committee::{Certificate, CertificateCollector, MultiSignature, Statement};
 use qmix_protocol::report::Report;
-use qmix_protocol::{BatchNumber, Input, MemberSet, Message, Peer, entry, handoff};
+use qmix_protocol::{BatchNumber, Input, MemberIndex, MemberSet, Message, Peer, entry, handoff};
 
 use super::adversary::{Adversary, Attack};
 use super::forgery::{
-    ReportPool, alter_digest, alter_key, alter_report, forge_fragment, fork_block, send_proposal,
-    send_votes,
+    ReportPool, alter_digest, alter_key, alter_report, forge_attestation, forge_fragment,
+    fork_block, send_proposal, send_votes,
 };
 
 #[derive(Default)]
@@ -20,6 +20,8 @@ pub(super) struct Equivocate {
     pool: ReportPool,
     /// The second value that a colluding leader proposed.
     second_proposal: Option<(BatchNumber, Digest)>,
+    /// The signatures on the publication of the newest batch.
+    publication: (BatchNumber, CertificateCollector<BatchStatement>),
 }
 
 fn invert_suspects(report: &mut Report) {
@@ -50,6 +52,29 @@ fn forge_certificate<S: Statement>(
 }
 
 impl Equivocate {
+    /// Presents each publication to the group as the certificate that retires its batch.
+    fn observe_publication(
+        &mut self,
+        adversary: &mut Adversary,
+        from: MemberIndex,
+        message: &Message,
+    ) {
+        let Message::Handoff(message) = message else { return };
+        let handoff::Message::PublicationSignature { ref statement, signature } = **message else {
+            return;
+        };
+        if statement.position.number > self.publication.0 {
+            self.publication = (statement.position.number, CertificateCollector::default());
+        }
+        let (committee, collector) = (&adversary.signer().committee, &mut self.publication.1);
+        if let Some(certificate) = collector.insert(committee, from, statement.clone(), signature) {
+            let message = handoff::Message::BatchCertificate(certificate.into_inner());
+            for peer in adversary.list_group_peers() {
+                adversary.send_message(peer, message.clone());
+            }
+        }
+    }
+
     fn alter_agreement(
         &mut self,
         adversary: &mut Adversary,
@@ -111,6 +136,10 @@ fn alter_handoff(adversary: &Adversary, message: handoff::Message) -> Option<Mes
             let statement = build_partial_statement(statement);
             BatchSignature { signature: signer.sign_bls(&statement), statement }
         }
+        PublicationSignature { statement, .. } => {
+            let statement = build_partial_statement(statement);
+            PublicationSignature { signature: signer.sign_bls(&statement), statement }
+        }
         BatchCertificate(certificate) => {
             let statement = build_partial_statement(certificate.statement.clone());
             let certificate = forge_certificate(adversary, &certificate, statement);
@@ -133,6 +162,9 @@ fn alter_handoff(adversary: &Adversary, message: handoff::Message) -> Option<Mes
 
 impl Attack for Equivocate {
     fn intercept_input(&mut self, adversary: &mut Adversary, input: Input) -> Option<Input> {
+        if let Input::Message { from, message } = &input {
+            self.observe_publication(adversary, from.member, message);
+        }
         if let Input::Message { from, message: Message::Agreement(message) } = &input {
             self.pool.observe_message(message);
             if let agreement::Message::Value { batch, digest, .. } = message
@@ -150,6 +182,7 @@ impl Attack for Equivocate {
         to: Peer,
         message: Message,
     ) -> Option<Message> {
+        self.observe_publication(adversary, adversary.own_index(), &message);
         match message {
             Message::Agreement(message) => self.alter_agreement(adversary, to, message),
             _ if !adversary.is_victim(to) => Some(message),
@@ -161,9 +194,8 @@ impl Attack for Equivocate {
             Message::Transfer(ref original) if let Some(forged) = forge_fragment(original) => {
                 adversary.replace_message(forged)
             }
-            Message::Attestation(mut attestation) => {
-                attestation.summary.digest = alter_digest(attestation.summary.digest);
-                adversary.replace_message(attestation)
+            Message::Attestation(attestation) => {
+                adversary.replace_message(forge_attestation(attestation))
             }
             _ => Some(message),
         }

@@ -9,6 +9,7 @@ use qmix_protocol::agreement::{self, Phase, ViewMessage, VoteStatement, hash_pro
 use qmix_protocol::committee::{Committee, Signer};
 use qmix_protocol::entry::{Block, BlockHeader};
 use qmix_protocol::job::{JobOutput, MixingOutput, OutputDestination};
+use qmix_protocol::mixing::{Attestation, OutputSummary};
 use qmix_protocol::report::{Report, SignedReport, Value};
 use qmix_protocol::transfer::{self, ChunkSummary, Header, ObjectId};
 use qmix_protocol::{BatchNumber, Epoch, Input, MemberIndex, Peer};
@@ -20,6 +21,14 @@ use super::adversary::Adversary;
 /// Returns a wrong digest. Colluders get the same one.
 pub(crate) fn alter_digest(digest: Digest) -> Digest {
     hash_value("qmix-lab/altered-digest", &digest)
+}
+
+/// Attests a wrong digest, or at the exit, in every other batch, the right one with a wrong bucket root.
+pub(crate) fn forge_attestation(mut attestation: Attestation) -> Attestation {
+    let OutputSummary { digest, bucket_root, .. } = &mut attestation.summary;
+    let digest = bucket_root.as_mut().filter(|_| attestation.batch.0 % 2 == 1).unwrap_or(digest);
+    *digest = alter_digest(*digest);
+    attestation
 }
 
 /// Returns a wrong key. Colluders get the same one.

@@ -63,7 +63,8 @@ fn get_advanced_batch(message: &Message) -> Option<BatchNumber> {
         }
         Message::Attestation(attestation) => Some(attestation.batch),
         Message::Handoff(message) => Some(match &**message {
-            handoff::Message::BatchSignature { statement, .. } => statement.position.number,
+            handoff::Message::BatchSignature { statement, .. }
+            | handoff::Message::PublicationSignature { statement, .. } => statement.position.number,
             handoff::Message::BatchCertificate(item) => item.statement.position.number,
             handoff::Message::Key { batch, .. } => *batch,
             handoff::Message::AcceptanceSignature { statement, .. } => statement.position.number,

@@ -8,7 +8,7 @@ use rand::Rng;
 
 use super::adversary::{Adversary, Attack};
 use super::forgery::{
-    alter_bytes, alter_digest, alter_key, find_withheld_key, forge_child_block, forge_fragment,
+    alter_bytes, alter_key, find_withheld_key, forge_attestation, forge_child_block, forge_fragment,
 };
 
 /// The fraction of submitted packets that the gateway alters.
@@ -54,9 +54,8 @@ impl Attack for Tamper {
                     .send_message(to, entry::Message::Block(forge_child_block(block, &packet)));
                 Some(message)
             }
-            Message::Attestation(mut attestation) => {
-                attestation.summary.digest = alter_digest(attestation.summary.digest);
-                adversary.replace_message(attestation)
+            Message::Attestation(attestation) => {
+                adversary.replace_message(forge_attestation(attestation))
             }
             Message::Handoff(ref original)
                 if let handoff::Message::Key { batch, ref key } = **original =>

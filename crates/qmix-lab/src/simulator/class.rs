@@ -23,6 +23,7 @@ pub enum Class {
     TransferData,
     BatchSignature,
     BatchCertificate,
+    PublicationSignature,
     HandoffKey,
     AcceptanceSignature,
     AcceptanceCertificate,
@@ -45,6 +46,7 @@ impl Class {
             Message::Handoff(message) => match **message {
                 handoff::Message::BatchSignature { .. } => Self::BatchSignature,
                 handoff::Message::BatchCertificate { .. } => Self::BatchCertificate,
+                handoff::Message::PublicationSignature { .. } => Self::PublicationSignature,
                 handoff::Message::Key { .. } => Self::HandoffKey,
                 handoff::Message::AcceptanceSignature { .. } => Self::AcceptanceSignature,
                 handoff::Message::AcceptanceCertificate(_)

@@ -7,7 +7,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use qmix_protocol::blob::BlobId;
 use qmix_protocol::context::encode;
-use qmix_protocol::job::{EntryOutput, JobOutput, MixingOutput, TransferOutput};
+use qmix_protocol::job::{DecryptedInput, EntryOutput, JobOutput, MixingOutput, TransferOutput};
 use qmix_protocol::message::transfer::{ObjectId, Part};
 use qmix_protocol::message::{agreement, entry, handoff, transfer};
 use qmix_protocol::{BatchNumber, Message};
@@ -90,10 +90,9 @@ impl Subject {
                 Self::new(batch, Topic::Slice(slice))
             }
             JobOutput::Mixing(
-                MixingOutput::Filtered { batch, .. }
-                | MixingOutput::Merged { batch, .. }
-                | MixingOutput::Indexed { batch, .. },
+                MixingOutput::Filtered { batch, .. } | MixingOutput::Merged { batch, .. },
             )
+            | JobOutput::Handoff(DecryptedInput { batch, .. })
             | JobOutput::Entry(EntryOutput::LaneCover { batch, .. }) => {
                 Self::new(batch, Topic::Data)
             }
@@ -134,7 +133,10 @@ impl Subject {
     fn from_handoff(message: &handoff::Message) -> Self {
         use handoff::Message::*;
         let position = match message {
-            BatchSignature { statement, .. } => statement.position,
+            BatchSignature { statement, .. } | PublicationSignature { statement, .. } => {
+                statement.position
+            }
+            Key { batch, .. } => return Self::new(*batch, Topic::Data),
             BatchCertificate(certificate) => certificate.statement.position,
             AcceptanceSignature { statement, .. } => statement.position,
             AcceptanceCertificate(certificate) => certificate.statement.position,

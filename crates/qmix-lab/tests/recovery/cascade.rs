@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use qmix::devnet::NetworkSpec;
 use qmix_crypto::packet::{BODY_BYTES, sign_packet};
-use qmix_lab::simulator::disk::Disk;
+use qmix_lab::simulator::disk::{BulkWrite, Disk};
 use qmix_protocol::api::{
     InclusionQuery, InclusionResponse, MemberStatus, Request, Response, SubmitResponse,
 };
@@ -138,6 +138,9 @@ impl Cascade {
                     !self.stopped_peers.contains(&to) && (self.link_filter)(from, to, &mut message);
                 let input = is_delivered.then_some(Input::Message { from, message });
                 self.nodes.get_mut(&to).unwrap().inputs.extend(input);
+            }
+            Action::PublishOutput(certificate) => {
+                self.get_disk(from).apply_bulk_write(BulkWrite::Certificate(certificate));
             }
             Action::Respond { response, .. } => self.response = Some(response),
             _ => {}

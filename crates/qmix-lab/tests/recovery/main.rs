@@ -11,3 +11,4 @@ mod network_spec;
 #[path = "../formats/node.rs"]
 mod node;
 mod outages;
+mod publications;

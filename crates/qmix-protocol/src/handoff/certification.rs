@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use qmix_crypto::BlsSignature;
 
+use super::publication::Publication;
 use super::{Checkpoint, Message, Record, RecordKey, VerifiedCheckpoint};
 use crate::certificate::{AcceptanceCertificate, BatchCertificate, BatchPosition, BatchStatement};
 use crate::committee::{CertificateCollector, Verified};
@@ -19,6 +20,21 @@ struct Decision {
     ledger: Ledger,
 }
 
+impl Decision {
+    /// The statement is a function of the decisions, so signing it again is never a conflict.
+    fn build_statement(&self, result: MixResult) -> BatchStatement {
+        BatchStatement {
+            position: self.position,
+            packet_count: result.summary.packet_count,
+            output_digest: result.summary.digest,
+            hashes_digest: result.hashes_digest,
+            ledger_digest: self.ledger.compute_digest(),
+            directory_version: self.ledger.keys.directory_version(),
+            bucket_root: result.summary.bucket_root,
+        }
+    }
+}
+
 /// A batch that is not retired.
 #[derive(Default)]
 struct OpenBatch {
@@ -28,6 +44,7 @@ struct OpenBatch {
     own_signature: Option<Message>,
     certificate: Option<Verified<BatchCertificate>>,
     acceptance: Option<Verified<AcceptanceCertificate>>,
+    publication: Publication,
 }
 
 #[derive(Default)]
@@ -116,7 +133,22 @@ impl Certifier {
         }
     }
 
-    /// Takes a certificate of this group. Returns false if it is forged.
+    pub fn handle_publication_signature(
+        &mut self,
+        context: &mut Context,
+        from: MemberIndex,
+        statement: BatchStatement,
+        signature: BlsSignature,
+    ) {
+        if context.downstream().is_none()
+            && let Some(open) = self.get_open_batch(statement.position.number)
+        {
+            open.publication.handle_signature(context, from, statement, signature);
+        }
+    }
+
+    /// Takes a certificate of this group. Returns false if it is forged, or is only a publication,
+    /// which would displace the certificate that retires the batch.
     pub fn handle_certificate(
         &mut self,
         context: &mut Context,
@@ -124,6 +156,9 @@ impl Certifier {
         first_retained_batch: BatchNumber,
     ) -> bool {
         let batch = certificate.statement.position.number;
+        if certificate.statement.is_publication() {
+            return false;
+        }
         if self.certificates.contains_key(&batch)
             || batch < first_retained_batch && batch <= self.retired_batch()
         {
@@ -211,6 +246,9 @@ impl Certifier {
     }
 
     pub fn poll(&mut self, context: &mut Context, mixer: &Mixer) {
+        if context.downstream().is_none() {
+            self.sign_publications(context, mixer);
+        }
         while self.sign_next_batch(context, mixer) {}
         let window_start = BatchNumber(self.retired_batch().0.saturating_sub(2 * BATCH_WINDOW));
         let end = mixer.history.get_first_retained_batch().min(window_start);
@@ -222,14 +260,39 @@ impl Certifier {
         }
     }
 
+    /// Signs for each batch whose predecessor has either certificate. A holder of the last layer waits
+    /// until its output is durable. Any quorum includes an honest holder, so a published batch is on an
+    /// honest disk.
+    fn sign_publications(&mut self, context: &mut Context, mixer: &Mixer) {
+        let is_holder = context.committee().get_last_holders().contains(context.own_index());
+        let mut batch = self.find_first_uncertified_batch();
+        while let Some(OpenBatch { decision: Some(decision), publication, .. }) =
+            self.open.get_mut(&batch)
+        {
+            // Cheaters may have completed the publication for this member only, so it still signs.
+            if !publication.is_signed
+                && let Some(result) = mixer.get_result(context, batch)
+                && !(is_holder && result.is_unstored)
+                && result.summary.packet_count >= context.config.parameters.min_batch_size
+            {
+                publication.sign_statement(context, decision.build_statement(result));
+            }
+            if !publication.is_certified {
+                break;
+            }
+            batch = batch.next();
+        }
+    }
+
     /// Returns whether it signed.
     fn sign_next_batch(&mut self, context: &mut Context, mixer: &Mixer) -> bool {
         let batch = self.find_first_uncertified_batch();
         let Some(open) = self.open.get_mut(&batch) else { return false };
         // The result changes only if more than f members attested a wrong output and then the right
         // one.
-        let result =
-            mixer.get_result(context, batch).filter(|&item| open.signed_result != Some(item));
+        let result = mixer
+            .get_result(context, batch)
+            .filter(|&item| !item.is_unstored && open.signed_result != Some(item));
         let (Some(decision), Some(result)) = (&open.decision, result) else { return false };
         let (packet_count, min_batch_size) =
             (result.summary.packet_count, context.config.parameters.min_batch_size);
@@ -244,16 +307,7 @@ impl Certifier {
             }
             return false;
         }
-        // The statement is a function of the decisions, so signing it again is never a conflict.
-        let statement = BatchStatement {
-            position: decision.position,
-            packet_count,
-            output_digest: result.summary.digest,
-            hashes_digest: result.hashes_digest,
-            ledger_digest: decision.ledger.compute_digest(),
-            directory_version: decision.ledger.keys.directory_version(),
-            bucket_root: result.bucket_root,
-        };
+        let statement = decision.build_statement(result);
         let signature = context.signer().sign_bls(&statement);
         let message = Message::BatchSignature { statement: statement.clone(), signature };
         context.broadcast(message.clone());

@@ -5,6 +5,7 @@ mod catch_up;
 mod certification;
 mod checkpoint;
 mod decryption;
+mod publication;
 
 use std::collections::BTreeMap;
 

@@ -194,6 +194,14 @@ impl RunningMember {
             (Equal, BatchSignature { statement, signature }) => {
                 self.certifier.handle_signature(context, from.member, statement, signature);
             }
+            (Equal, PublicationSignature { statement, signature }) => {
+                self.certifier.handle_publication_signature(
+                    context,
+                    from.member,
+                    statement,
+                    signature,
+                );
+            }
             (Equal, AcceptanceSignature { statement, signature }) => {
                 self.acceptor.handle_signature(context, from.member, statement, signature);
             }

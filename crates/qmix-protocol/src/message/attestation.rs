@@ -9,6 +9,8 @@ use crate::ids::BatchNumber;
 pub struct OutputSummary {
     pub digest: Digest,
     pub packet_count: u32,
+    /// Root of the bucket index, in the exit group only.
+    pub bucket_root: Option<Digest>,
 }
 
 /// States that a holder of the last layer computed this output from trusted steps. It is not signed:

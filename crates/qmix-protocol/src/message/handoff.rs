@@ -35,6 +35,11 @@ pub enum Message {
         batch: BatchNumber,
         key: HandoffKey,
     },
+    /// An exit member's signature on [`BatchStatement::into_publication`].
+    PublicationSignature {
+        statement: BatchStatement,
+        signature: BlsSignature,
+    },
 }
 
 /// Proves that the group needs the packets of no batch up to this one.

@@ -144,8 +144,8 @@ impl Batch {
         let outputs: Vec<_> = self.slice_outputs.values().cloned().collect();
         let (layout, own_index) = (context.committee().layout, context.own_index());
         let mode = LayerMode::new(&context.config, format);
-        let pass_count = 2 + usize::from(handoff_secret.is_some());
-        let work = Work { byte_count: pass_count * count_bytes(&outputs), ..Work::default() };
+        // It sorts, encodes, and either encrypts or indexes the output.
+        let work = Work { byte_count: 3 * count_bytes(&outputs), ..Work::default() };
         context.run_job(batch.0, work, move |_| {
             let (output, packet_count) = merge_slices(layout, mode, &outputs);
             let output =

@@ -38,7 +38,8 @@ use output::Output;
 pub struct MixResult {
     pub summary: OutputSummary,
     pub hashes_digest: Digest,
-    pub bucket_root: Option<Digest>,
+    /// This exit member's output is not durable yet, so it may sign only the publication.
+    pub is_unstored: bool,
 }
 
 #[derive(Debug)]
@@ -141,11 +142,6 @@ impl Mixer {
                     output.handle_merged(context, transfers, batch, merged);
                 }
             }
-            JobOutput::Indexed { batch, digest, bucket_root } => {
-                if let Some(output) = self.outputs.get_mut(&batch) {
-                    output.handle_indexed(digest, bucket_root);
-                }
-            }
             JobOutput::Archived { epoch, hashes } => {
                 let id = BlobId::EpochHashes { epoch };
                 context.actions.push(Action::StoreBlob { id, blob: hashes });
@@ -177,17 +173,13 @@ impl Mixer {
         self.outputs.get(&batch)?.blob.as_ref()
     }
 
-    /// Returns the result of `batch` once the output is trusted and everything that a signature on
-    /// it promises is durable.
+    /// Returns the result of `batch` once the output is trusted and its hashes are durable.
     pub fn get_result(&self, context: &Context, batch: BatchNumber) -> Option<MixResult> {
         let output = self.outputs.get(&batch)?;
         let summary = output.summary?;
-        let bucket_root = match context.downstream() {
-            Some(_) => None,
-            None => Some(output.get_durable_bucket_root()?),
-        };
+        let is_unstored = context.downstream().is_none() && !output.is_durable();
         let hashes_digest = self.history.get_durable_list(batch)?.compute_digest();
-        Some(MixResult { summary, hashes_digest, bucket_root })
+        Some(MixResult { summary, hashes_digest, is_unstored })
     }
 
     /// Appends the steps and the exit outputs that the member needs.

@@ -3,14 +3,14 @@
 
 use std::collections::BTreeMap;
 
-use qmix_crypto::{Digest, HandoffKey, LayerLayout, LayerSecret};
+use qmix_crypto::{HandoffKey, LayerLayout, LayerSecret};
 use rayon::prelude::*;
 
-use super::{Attestation, JobOutput, Mixer, OutputSummary};
+use super::{Attestation, Mixer, OutputSummary};
 use crate::blob::Blob;
 use crate::certificate::BatchCertificate;
 use crate::context::Context;
-use crate::driver::{Action, Job, Work};
+use crate::driver::Action;
 use crate::fragment::encode_chunk;
 use crate::ids::{BatchNumber, MemberIndex, Peer};
 use crate::job::{MergedOutput, OutputDestination};
@@ -28,17 +28,27 @@ pub fn encode_output(
     packet_count: u32,
 ) -> MergedOutput {
     let (code, digest) = (ErasureCode::new(layout), blob.compute_digest());
-    let (fragment, destination) = match handoff_secret {
+    let (fragment, bucket_root, destination) = match handoff_secret {
         Some(secret) => {
             let key = HandoffKey::derive(&secret, batch.0, digest);
             let ciphertext = key.encrypt_chunks(&blob.chunks);
             let parts: Vec<_> =
                 ciphertext.map(|chunk| encode_chunk(code, &chunk, own_index)).collect();
-            (Fragment::from_iter(parts), OutputDestination::NextGroup(key))
+            (Fragment::from_iter(parts), None, OutputDestination::NextGroup(key))
         }
-        None => (Fragment::encode(&blob, code, own_index), OutputDestination::BucketStore(blob)),
+        None => {
+            let (fragment, bucket_root) = rayon::join(
+                || Fragment::encode(&blob, code, own_index),
+                || compute_bucket_root(&blob),
+            );
+            (fragment, Some(bucket_root), OutputDestination::BucketStore(blob))
+        }
     };
-    MergedOutput { summary: OutputSummary { digest, packet_count }, fragment, destination }
+    MergedOutput {
+        summary: OutputSummary { digest, packet_count, bucket_root },
+        fragment,
+        destination,
+    }
 }
 
 #[derive(Debug, Default)]
@@ -52,8 +62,6 @@ pub struct Output {
     /// The packets, at the exit.
     pub blob: Option<Blob>,
     pending_store_count: usize,
-    /// The root of the bucket index, with the digest of the output that it belongs to.
-    bucket_root: Option<(Digest, Digest)>,
 }
 
 impl Mixer {
@@ -143,35 +151,25 @@ impl Output {
         self.attestations.get(&member).copied()
     }
 
-    /// Gives the exit's trusted output to the bucket store, and builds its index.
+    /// Gives the exit's trusted output to the bucket store.
     pub fn store_blob(&mut self, context: &mut Context, batch: BatchNumber, blob: Blob) {
         if self.blob.as_ref() == Some(&blob) {
             return;
         }
         self.pending_store_count += 1;
-        self.bucket_root = None;
         self.blob = Some(blob.clone());
-        context.actions.push(Action::StoreOutput { batch, output: blob.clone() });
-        let work = Work { byte_count: blob.byte_count(), ..Work::default() };
-        context.run_job(Job::URGENT, work, move |_| {
-            let (digest, bucket_root) = (blob.compute_digest(), compute_bucket_root(&blob));
-            JobOutput::Indexed { batch, digest, bucket_root }.into()
-        });
-    }
-
-    pub fn handle_indexed(&mut self, digest: Digest, bucket_root: Digest) {
-        if self.blob.as_ref().is_some_and(|blob| blob.compute_digest() == digest) {
-            self.bucket_root = Some((digest, bucket_root));
-        }
+        context.actions.push(Action::StoreOutput { batch, output: blob });
     }
 
     pub fn handle_stored(&mut self) {
         self.pending_store_count = self.pending_store_count.saturating_sub(1);
     }
 
-    /// Returns the root of the bucket index once the trusted output is durable.
-    pub fn get_durable_bucket_root(&self) -> Option<Digest> {
-        let (digest, bucket_root) = self.bucket_root?;
-        (self.pending_store_count == 0 && self.summary?.digest == digest).then_some(bucket_root)
+    /// Returns whether the bucket store has made the trusted output durable.
+    pub fn is_durable(&self) -> bool {
+        let is_trusted =
+            |(blob, summary): (&Blob, OutputSummary)| blob.compute_digest() == summary.digest;
+        self.pending_store_count == 0
+            && self.blob.as_ref().zip(self.summary).is_some_and(is_trusted)
     }
 }

@@ -45,8 +45,7 @@ fn load_state(network: &Network) -> DiskState {
 fn build_job(priority: u64, function: impl FnOnce() + Send + 'static) -> Action {
     let function = Box::new(move |_: &dyn BlobReader| -> JobOutput {
         function();
-        let (batch, digest) = (BatchNumber(priority), Digest::default());
-        mixing::JobOutput::Indexed { batch, digest, bucket_root: digest }.into()
+        mixing::JobOutput::Archived { epoch: Epoch(priority), hashes: Blob::default() }.into()
     });
     Action::RunJob(Job { priority, work: Default::default(), function })
 }

@@ -29,7 +29,7 @@ pub(super) fn get_status<'a>(
     answers.get(&relay.identity.signing_key)?.as_ref().ok()
 }
 
-pub(super) fn find_member_status(status: &RelayStatus, id: CascadeId) -> Option<&MemberStatus> {
+pub fn find_member_status(status: &RelayStatus, id: CascadeId) -> Option<&MemberStatus> {
     status.members.iter().map(|member| &member.status).find(|member| member.cascade == id)
 }
 

@@ -20,7 +20,7 @@ pub use cascades::{
     split_into_cascades, update_relay,
 };
 pub use descriptor::{DescriptorFile, read_descriptor, write_descriptor};
-pub use drain::{check_cascade_is_drained, remove_published_cascade};
+pub use drain::{check_cascade_is_drained, find_member_status, remove_published_cascade};
 pub use mailboxes::{
     add_mailbox, add_mailboxes, close_mailbox, import_mailboxes, replace_mailbox_key,
     retire_mailbox,

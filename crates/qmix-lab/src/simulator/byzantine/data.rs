@@ -1,7 +1,8 @@
 //! Attacks on lanes, mixing and handoff.
 
 use qmix_crypto::{Chunk, Digest};
-use qmix_protocol::committee::{Certificate, MultiSignature, Statement};
+use qmix_protocol::certificate::BatchCertificate;
+use qmix_protocol::committee::{Certificate, MultiSignature, Signer, Statement};
 use qmix_protocol::driver::StateMachine;
 use qmix_protocol::repair::{CopyId, CopyResponse};
 use qmix_protocol::transfer::{self, Header, ObjectId, Part};
@@ -92,6 +93,21 @@ impl ByzantineMember {
         }
     }
 
+    /// Presents a publication to the group as the certificate that retires its batch.
+    pub(super) fn misuse_publication(&self, certificate: &BatchCertificate) -> Vec<Action> {
+        if !self.has_behavior(Behavior::ForgeCertificates)
+            || !certificate.statement.is_publication()
+        {
+            return Vec::new();
+        }
+        let Signer { committee, index, .. } = &self.config.signer;
+        let send_certificate = |member| Action::Send {
+            to: Peer { group: committee.group, member },
+            message: handoff::Message::BatchCertificate(certificate.clone()).into(),
+        };
+        committee.members().difference(MemberSet::of(*index)).iter().map(send_certificate).collect()
+    }
+
     pub(super) fn rewrite_handoff(&mut self, message: &mut handoff::Message) {
         if let handoff::Message::Key { key, .. } = message
             && self.has_behavior(Behavior::TamperWithData)
@@ -102,7 +118,8 @@ impl ByzantineMember {
             return;
         }
         match message {
-            handoff::Message::BatchSignature { statement, signature } => {
+            handoff::Message::BatchSignature { statement, signature }
+            | handoff::Message::PublicationSignature { statement, signature } => {
                 falsify_digest(&mut statement.output_digest);
                 *signature = self.config.signer.sign_bls(statement);
             }

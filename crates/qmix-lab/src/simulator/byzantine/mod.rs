@@ -18,7 +18,7 @@ use strum::VariantArray;
 use super::Random;
 use super::class::Class;
 use super::plan::{draw_duration, draw_item};
-use crate::byzantine::forgery::{alter_digest, forge_fragment, sign_random_packet};
+use crate::byzantine::forgery::{forge_attestation, forge_fragment, sign_random_packet};
 use crate::fuzz::{generate_value, mutate_value};
 use agreement::AgreementAttack;
 
@@ -42,10 +42,10 @@ pub enum Behavior {
     TamperWithData,
     /// Requests and attests objects regardless of who may receive and send them.
     ProbeTransfers,
-    /// Attests wrong digests.
+    /// Attests wrong digests and bucket roots.
     AttestFalsely,
-    /// Signs wrong batch statements, and sends certificates without a quorum, and handoff keys without a
-    /// certificate.
+    /// Signs wrong batch statements, and sends certificates without a quorum, handoff keys without a
+    /// certificate, and publications as batch certificates.
     ForgeCertificates,
     /// Sends false heartbeats, freeze announcements, recovery replies and inclusion answers.
     MisreportState,
@@ -177,7 +177,7 @@ impl ByzantineMember {
         match &mut message {
             Message::Agreement(message) => return self.rewrite_agreement_message(to, message),
             Message::Attestation(attestation) if self.has_behavior(Behavior::AttestFalsely) => {
-                attestation.summary.digest = alter_digest(attestation.summary.digest);
+                *attestation = forge_attestation(*attestation);
             }
             Message::Transfer(original) if self.has_behavior(Behavior::TamperWithData) => {
                 return vec![forge_fragment(original).map_or(message, Message::from)];
@@ -260,6 +260,10 @@ impl StateMachine for ByzantineMember {
                     let messages = self.rewrite_message(to, message);
                     actions
                         .extend(messages.into_iter().map(|message| Action::Send { to, message }));
+                }
+                Action::PublishOutput(ref certificate) => {
+                    actions.extend(self.misuse_publication(certificate));
+                    actions.push(action);
                 }
                 _ => actions.push(action),
             }

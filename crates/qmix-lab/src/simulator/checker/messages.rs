@@ -34,6 +34,7 @@ pub enum Slot {
     /// The digest of the packets after the last layer.
     Output(BatchNumber),
     BatchStatement(BatchNumber),
+    Publication(BatchNumber),
     HandoffKey(BatchNumber),
     Acceptance(BatchNumber),
 }
@@ -206,12 +207,25 @@ impl Checker {
                 let batch = statement.position.number;
                 self.fill_group_slot(node, Slot::BatchStatement(batch), statement)?;
                 self.fill_group_slot(node, Slot::Output(batch), &statement.output_digest)?;
+                let publication = statement.clone().into_publication();
+                self.fill_group_slot(node, Slot::Publication(batch), &publication)?;
                 let are_hashes_stored =
                     has_digest(disk.blobs.get(&BlobId::Hashes { batch }), statement.hashes_digest);
                 let is_output_stored = statement.bucket_root.is_none()
                     || has_digest(disk.outputs.get(&batch), statement.output_digest);
                 ensure!(are_hashes_stored, "batch {batch} is signed before its hashes are on disk");
                 ensure!(is_output_stored, "batch {batch} is signed before its output is on disk");
+            }
+            handoff::Message::PublicationSignature { statement, .. } => {
+                let (batch, Peer { group, member }) = (statement.position.number, node.peer);
+                let is_exit = group.next().index() == self.committees.len();
+                ensure!(is_exit && statement.is_publication(), "{statement:?} is no publication");
+                self.fill_group_slot(node, Slot::Publication(batch), statement)?;
+                ensure!(
+                    !self.committees[group.index()].get_last_holders().contains(member)
+                        || has_digest(disk.outputs.get(&batch), statement.output_digest),
+                    "a holder publishes batch {batch} before its output is on disk"
+                );
             }
             handoff::Message::BatchCertificate(certificate) => {
                 let statement = &certificate.statement;

@@ -17,7 +17,8 @@ use qmix_protocol::directory::Parameters;
 use qmix_protocol::driver::Event;
 use qmix_protocol::transfer::ObjectId;
 use qmix_protocol::{
-    Action, BatchNumber, Epoch, GroupIndex, MemberIndex, Message, Peer, Time, agreement, entry,
+    Action, BatchNumber, Epoch, GroupIndex, MemberIndex, MemberSet, Message, Peer, Time, agreement,
+    entry,
 };
 
 use super::Summary;
@@ -50,6 +51,8 @@ pub struct Checker {
     ciphertexts: Ciphertexts,
     decision_views: BTreeMap<(GroupIndex, BatchNumber), u64>,
     certified_outputs: BTreeMap<(GroupIndex, BatchNumber), Digest>,
+    /// The exit members that have given each output to their bucket stores.
+    storing_members: BTreeMap<BatchNumber, MemberSet>,
     decided_heights: BTreeMap<(Epoch, MemberIndex), u64>,
     /// The highest `total_packet_count` of the forks that honest members have acknowledged.
     total_packet_counts: BTreeMap<BlockPosition, u64>,
@@ -80,6 +83,7 @@ impl Checker {
             ciphertexts: Ciphertexts::default(),
             decision_views: BTreeMap::new(),
             certified_outputs: BTreeMap::new(),
+            storing_members: BTreeMap::new(),
             decided_heights: BTreeMap::new(),
             total_packet_counts: BTreeMap::new(),
             reported_batches: BTreeMap::new(),
@@ -99,6 +103,9 @@ impl Checker {
             self.rollbacks.observe_queued_action(node.peer, action);
             match *action {
                 Action::Emit(ref event) => self.observe_event(node, event)?,
+                Action::StoreOutput { batch, .. } => {
+                    self.storing_members.entry(batch).or_default().insert(member);
+                }
                 Action::Send {
                     to,
                     message: Message::Entry(entry::Message::ReceiptShare { epoch, height, .. }),
@@ -159,6 +166,13 @@ impl Checker {
                 );
                 let first = *self.certified_outputs.entry((group, batch)).or_insert(digest);
                 ensure!(first == digest, "group {group} certified two outputs for batch {batch}");
+                // The exit retires a batch on this certificate alone.
+                let copy_count = self.storing_members.get(&batch).map_or(0, |item| item.len());
+                ensure!(
+                    group.next().index() < self.committees.len()
+                        || copy_count >= self.committees[group.index()].quorum_size(),
+                    "the exit certified batch {batch} when only {copy_count} members stored it"
+                );
             }
             Event::Alarm { ref reason } if node.is_honest() => {
                 bail!("member {} raised an alarm: {reason}", format_peer(node.peer));

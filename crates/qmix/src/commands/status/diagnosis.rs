@@ -19,7 +19,7 @@ use super::report::{
     format_duration,
 };
 use super::sizing::{MedianClock, Sizing};
-use crate::authority::check_cascade_is_drained;
+use crate::authority::{check_cascade_is_drained, find_member_status};
 
 /// A member that has retired this many batches fewer than its group is behind.
 const MAX_LAG_BATCH_COUNT: u64 = 20;
@@ -61,13 +61,18 @@ pub fn diagnose_network(directory: &Directory, answers: &Answers) -> NetworkRepo
     NetworkReport { health, directory_version: directory.version, cascades }
 }
 
-/// Returns whether `cascade` can save no further tip, and 2f+1 exit members have its last batch.
+/// Returns whether `cascade` can save no further tip, and 2f+1 exit members have retired its last batch.
+/// Their stores learn of a batch from its publication already, which one honest copy suffices for.
 fn is_drained(cascade: &Cascade, directory_version: u64, answers: &Answers) -> bool {
     let Some(exit_relays) = cascade.groups.last() else { return false };
     let statuses = exit_relays.iter().flat_map(|relay| &answers[&relay.identity.signing_key]);
-    let stores = statuses.filter_map(|status| status.get_buckets(cascade.id));
+    let find_stored_batch = |status: &RelayStatus| {
+        let retired_batch = find_member_status(status, cascade.id)?.retired_batch;
+        Some(status.get_buckets(cascade.id)?.latest_batch.min(retired_batch))
+    };
+    let stored_batches = statuses.filter_map(find_stored_batch);
     check_cascade_is_drained(cascade, directory_version, None, answers).is_ok_and(|last_batch| {
-        let complete_count = stores.filter(|store| store.latest_batch >= last_batch).count();
+        let complete_count = stored_batches.filter(|&batch| batch >= last_batch).count();
         complete_count > 2 * (exit_relays.len() / 3)
     })
 }

@@ -225,16 +225,18 @@ fn minority_with_another_peer_protocol_causes_no_finding_about_others() {
 
 #[test]
 fn cascade_is_drained_once_a_quorum_of_exit_members_has_its_last_batch() {
-    let is_drained = |drained_count, exit_count| {
+    let is_drained = |drained_count, exit_count, retired_count| {
         let report = diagnose_group(|index, relay| {
             let latest_batch = BatchNumber(if index < exit_count { 99 } else { 98 });
             relay.members[0].status.is_drained = index < drained_count;
+            relay.members[0].status.retired_batch.0 += u64::from(index < retired_count);
             relay.members[0].buckets = Some(BucketStatus { latest_batch, ..Default::default() });
             true
         });
         report.format_text(false).contains("cascade 0 (drained)")
     };
-    assert!(is_drained(5, 5) && !is_drained(4, 7) && !is_drained(7, 4));
+    assert!(is_drained(5, 5, 5) && !is_drained(4, 7, 7) && !is_drained(7, 4, 7));
+    assert!(!is_drained(7, 7, 4), "a publication alone drained the cascade");
 }
 
 #[test]
