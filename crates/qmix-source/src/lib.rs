@@ -7,6 +7,7 @@ mod api;
 mod replies;
 mod send;
 pub mod serve;
+mod threads;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use qmix_client::files::get_parent_directory;
 use qmix_client::source::{Outbox, Source};
 use qmix_ui::errln;
 use qmix_ui::exit::{ExitStatus, WithExitStatus};
+use tokio::runtime::Runtime;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -36,6 +38,14 @@ enum Command {
 }
 
 impl Arguments {
+    /// Returns the runtime for [`Self::run`]. A command that posts at once also starts its other threads.
+    pub fn start_runtime(&self) -> anyhow::Result<Runtime> {
+        match self.command {
+            Command::Send(_) | Command::Resume(_) => threads::start_threads(),
+            Command::Replies(_) | Command::Serve(_) => Ok(Runtime::new()?),
+        }
+    }
+
     pub async fn run(self) -> anyhow::Result<()> {
         match self.command {
             Command::Send(arguments) => arguments.run().await,

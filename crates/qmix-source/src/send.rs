@@ -35,7 +35,8 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_COUNTED_BYTES: u64 = 1 << 30;
 const FOLLOW_UP_WARNING: &str = "warning: the newsroom links a follow-up to your earlier tips. If it \
     works with an observer of the network, about three linked packets identify you. Use Tor, and do \
-    not write right after a reply appears";
+    not write right after a reply appears. qmix cannot check that --to names the newsroom of your \
+    earlier tips";
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Exit codes: 0 saved; 2 bad input; 3 refused, nothing was posted; \
@@ -63,7 +64,7 @@ pub struct SendArguments {
 #[derive(Debug, clap::Args)]
 #[command(
     after_help = "Exit codes: 0 every tip of the outbox is saved; 1 a tip cannot be resumed; \
-2 bad input; 3 the directory is unavailable; 4 a tip is still pending."
+2 bad input; 3 the directory or a thread is unavailable; 4 a tip is still pending."
 )]
 pub struct ResumeArguments {
     #[command(flatten)]
@@ -359,7 +360,8 @@ fn convert_error(
             (ExitStatus::Refused, anyhow!("{error}. The tip was not posted; try again later"))
         }
         SendError::ClosedRecipient => {
-            (ExitStatus::Failure, anyhow!("{error}. The tip was not delivered; send it again"))
+            let advice = "send it again unless an earlier run said that it may have arrived";
+            (ExitStatus::Failure, anyhow!("{error}. This run has not sent the tip; {advice}"))
         }
         _ => (ExitStatus::Failure, anyhow!(error)),
     };

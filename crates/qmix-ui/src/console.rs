@@ -62,9 +62,10 @@ enum Request {
     Flush(Sender<()>),
 }
 
-static QUEUE: LazyLock<SyncSender<Request>> = LazyLock::new(|| {
+/// `None` if the system refuses a thread. The message that says so must still be written.
+static QUEUE: LazyLock<Option<SyncSender<Request>>> = LazyLock::new(|| {
     let (sender, receiver) = mpsc::sync_channel(QUEUE_CAPACITY);
-    std::thread::spawn(move || {
+    let thread = std::thread::Builder::new().spawn(move || {
         for request in receiver {
             match request {
                 Request::Write(bytes) => drop(io::stderr().write_all(&bytes)),
@@ -72,7 +73,7 @@ static QUEUE: LazyLock<SyncSender<Request>> = LazyLock::new(|| {
             }
         }
     });
-    sender
+    thread.ok().map(|_| sender)
 });
 
 /// A writer to standard error that never blocks or fails.
@@ -80,7 +81,10 @@ pub struct StderrQueue;
 
 impl Write for StderrQueue {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let _ = QUEUE.try_send(Request::Write(bytes.to_vec()));
+        match &*QUEUE {
+            Some(queue) => drop(queue.try_send(Request::Write(bytes.to_vec()))),
+            None => drop(io::stderr().write_all(bytes)),
+        }
         Ok(bytes.len())
     }
 
@@ -91,7 +95,8 @@ impl Write for StderrQueue {
 
 /// Waits up to `FLUSH_TIMEOUT` until the queued messages are written. Call it before exiting.
 pub fn flush_stderr() {
+    let Some(queue) = &*QUEUE else { return };
     let (completion, receiver) = mpsc::channel();
-    drop(QUEUE.try_send(Request::Flush(completion)));
+    drop(queue.try_send(Request::Flush(completion)));
     let _ = receiver.recv_timeout(FLUSH_TIMEOUT);
 }

@@ -3,6 +3,7 @@
 use std::io::IsTerminal;
 use std::process::ExitCode;
 
+use tokio::runtime::Runtime;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
@@ -40,7 +41,14 @@ fn disable_core_dumps() -> anyhow::Result<()> {
 
 /// Runs `command` on a new Tokio runtime.
 pub fn run_async(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Runtime::new()?;
+    run_on_runtime(Runtime::new()?, command)
+}
+
+/// Runs `command`, and then shuts `runtime` down.
+pub fn run_on_runtime(
+    runtime: Runtime,
+    command: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
     let result = runtime.block_on(command);
     // Dropping the runtime would wait for blocking tasks, such as a read of standard input.
     runtime.shutdown_background();

@@ -9,7 +9,7 @@ pub mod relay;
 pub mod status;
 
 pub use qmix_source as source;
-use qmix_ui::program::run_async;
+use qmix_ui::program::{run_async, run_on_runtime};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -34,7 +34,7 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Source(arguments) => run_async(arguments.run()),
+            Self::Source(arguments) => run_on_runtime(arguments.start_runtime()?, arguments.run()),
             Self::Newsroom(arguments) => run_async(arguments.run()),
             Self::Relay(arguments) => arguments.run(),
             Self::Authority(arguments) => run_async(arguments.run()),
