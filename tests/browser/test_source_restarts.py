@@ -42,6 +42,7 @@ def submit_without_response(page: Page, devnet: Devnet, outbox: Path, mailbox: s
         submit_tip(page, mailbox, "One tip.")
         assert wait_until(lambda: page.evaluate("window.isStored === true"), TIMEOUT_SECONDS)
     page.evaluate("failRequests()")
+    expect(page.locator("#network-notice")).to_contain_text("has stopped")
     expect(page.get_by_text("The program did not answer")).to_be_visible()
     expect(page.get_by_label("Your tip", exact=True)).to_have_value("One tip.")
 

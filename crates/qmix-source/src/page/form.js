@@ -205,6 +205,8 @@ async function enqueueTip() {
     await refreshStatus();
     if (!submission.newPassphrase) revealTip(entryName);
   } catch (error) {
+    // The advice after a lost response depends on whether the same run is still there.
+    if (!isOutcomeKnown(error)) await refreshStatus();
     handleSubmissionError(error, findSubmission(draft));
   }
 }
