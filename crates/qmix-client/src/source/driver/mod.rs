@@ -4,19 +4,19 @@ mod build_queue;
 mod mirror;
 mod operations;
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::future::{pending, poll_fn};
 use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll};
 use std::time::UNIX_EPOCH;
 
-use futures_util::future::{AbortHandle, OptionFuture, abortable};
-use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
+use futures_util::FutureExt;
+use futures_util::future::OptionFuture;
 use qmix_protocol::Time;
-use qmix_source_core::{Action, BoxedRng, Event, Now, Saved, Task};
+use qmix_source_core::{Action, BoxedRng, Event, Now, OperationId, Saved, Task};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 use tokio::time::{Instant, sleep_until};
@@ -96,43 +96,47 @@ impl Driver {
         stop: impl Future<Output = ()>,
     ) -> T {
         let resources = Resources::new(self, entry);
-        let (mut operations, mut abort_handles) = (FuturesUnordered::new(), HashMap::new());
+        let mut operations = BTreeMap::new();
         let direct_entry = entry.filter(|_| self.proxy.is_none());
         let proxy_marker = OptionFuture::from(direct_entry.map(OutboxEntry::wait_for_proxy_marker));
         // A fused future stays pending after it has completed.
         let (mut proxy_marker, mut stop) = (pin!(proxy_marker.fuse()), pin!(stop.fuse()));
         loop {
             let timeout = task.poll_timeout();
-            let event = {
-                let task = &mut task;
-                tokio::select! {
-                    biased;
-                    Some(()) = &mut proxy_marker => Event::ProxyRequired,
-                    Some((id, result)) = operations.next() => {
-                        abort_handles.remove(&id);
-                        let Ok(event) = result else { continue };
-                        event
-                    }
-                    () = poll_fn(move |context| task.poll_wakeup(context)) => Event::Timeout,
-                    () = self.sleep_until(timeout) => Event::Timeout,
-                    () = &mut stop => Event::Stop,
-                }
+            let event = tokio::select! {
+                biased;
+                Some(()) = &mut proxy_marker => Event::ProxyRequired,
+                event = poll_fn(|context| poll_event(&mut task, &mut operations, context)) => event,
+                () = self.sleep_until(timeout) => Event::Timeout,
+                () = &mut stop => Event::Stop,
             };
             task.handle_event(read_clocks(self.get_time()), event);
             while let Some(action) = task.poll_action() {
                 match action {
                     Action::Start(id, operation) => {
-                        let (execution, abort_handle) = abortable(resources.execute(operation));
-                        abort_handles.insert(id, abort_handle);
-                        operations.push(execution.map(move |result| (id, result)));
+                        operations.insert(id, Box::pin(resources.execute(operation)));
                     }
-                    Action::Cancel(id) => {
-                        abort_handles.get(&id).into_iter().for_each(AbortHandle::abort)
-                    }
+                    Action::Cancel(id) => drop(operations.remove(&id)),
                     Action::Close(connection) => resources.close_connection(connection),
                     Action::Finish(output) => return output,
                 }
             }
         }
     }
+}
+
+/// Polls the operations in the order of their start, so that members get the handshakes in the order
+/// that the task has drawn. A task runs only a few at a time.
+fn poll_event<T>(
+    task: &mut Task<T>,
+    operations: &mut BTreeMap<OperationId, impl Future<Output = Event> + Unpin>,
+    context: &mut Context,
+) -> Poll<Event> {
+    for (&id, operation) in operations.iter_mut() {
+        if let Poll::Ready(event) = operation.poll_unpin(context) {
+            operations.remove(&id);
+            return Poll::Ready(event);
+        }
+    }
+    task.poll_wakeup(context).map(|()| Event::Timeout)
 }
