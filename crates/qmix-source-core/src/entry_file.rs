@@ -1,11 +1,13 @@
 //! The JSON file of an outbox entry.
 
-use qmix_crypto::{Digest, hash_bytes};
+use qmix_crypto::{Digest, PublicIdentity, hash_bytes};
+use qmix_protocol::context::encode;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::{Fingerprint, Packet, Submission, Tip};
+use crate::content::sealed::SealedTip;
+use crate::{ContentKind, EntryState, Fingerprint, Packet, ProxyRequirement, Submission, Tip};
 
 /// Format 3 adds `requires_proxy`, which a reader of format 2 would ignore, and `number`. Format 4
 /// adds `checksum`, `directory_version`, `final_progress`, `is_route_unknown`, `is_unreported` and
@@ -35,6 +37,85 @@ struct EntryFile<T> {
     body: T,
 }
 
+/// A [`Submission`] in formats 2 to 5, which encode its two enums in several fields each.
+#[derive(Serialize, Deserialize)]
+struct StoredSubmission {
+    kind: ContentKind,
+    packet: Option<Packet>,
+    is_expired: bool,
+    #[serde(default, with = "hex")]
+    receipt: Vec<u8>,
+    #[serde(default)]
+    final_progress: Option<(usize, usize)>,
+    #[serde(default)]
+    requires_proxy: bool,
+    #[serde(default)]
+    is_route_unknown: bool,
+    sealed: Option<SealedTip>,
+    fingerprint: Option<Fingerprint>,
+    #[serde(default)]
+    number: u32,
+    #[serde(default)]
+    directory_version: u64,
+    #[serde(default)]
+    entry_identities: Vec<PublicIdentity>,
+    #[serde(default)]
+    is_unreported: bool,
+}
+
+impl StoredSubmission {
+    fn new(submission: &Submission) -> Self {
+        Self {
+            kind: submission.kind,
+            packet: submission.get_packet().cloned(),
+            is_expired: matches!(submission.state, EntryState::Expired(_)),
+            receipt: submission.get_saved().map_or_else(Vec::new, |saved| encode(&saved.receipt)),
+            final_progress: matches!(submission.state, EntryState::Failed { .. })
+                .then(|| submission.count_parts()),
+            requires_proxy: submission.requires_proxy(),
+            is_route_unknown: submission.is_route_unknown(),
+            sealed: submission.sealed.clone(),
+            fingerprint: submission.fingerprint.clone(),
+            number: submission.number,
+            directory_version: submission.directory_version,
+            entry_identities: submission.entry_identities.clone(),
+            is_unreported: submission.is_unreported,
+        }
+    }
+
+    fn migrate(self, format_version: u32) -> Submission {
+        let state = match (self.packet, borsh::from_slice(&self.receipt), self.final_progress) {
+            (Some(packet), Ok(receipt), _) => EntryState::Saved(packet, receipt),
+            // Earlier releases also stored this for a cascade that was newer than their directory.
+            (Some(packet), ..) if self.is_expired && format_version >= 4 => {
+                EntryState::Expired(packet)
+            }
+            (Some(packet), ..) => EntryState::Unsettled(packet),
+            (None, _, Some((saved_part_count, part_count))) => {
+                EntryState::Failed { saved_part_count, part_count }
+            }
+            (None, _, None) => EntryState::Waiting,
+        };
+        let proxy_requirement = match (self.requires_proxy, self.is_route_unknown) {
+            (true, _) => ProxyRequirement::Required,
+            (false, false) if format_version >= 3 => ProxyRequirement::None,
+            (false, _) => ProxyRequirement::Unknown,
+        };
+        Submission {
+            kind: self.kind,
+            state,
+            proxy_requirement,
+            sealed: self.sealed,
+            fingerprint: self.fingerprint,
+            number: self.number,
+            directory_version: self.directory_version,
+            entry_identities: self.entry_identities,
+            is_unreported: self.is_unreported,
+            ..Submission::default()
+        }
+    }
+}
+
 /// Format 1 holds the recipient and text without encryption.
 #[derive(Deserialize)]
 struct V1Submission {
@@ -57,12 +138,19 @@ impl V1Submission {
             None => Submission::default(),
         };
         let fingerprint = submission.tip.as_ref().map(|tip| Fingerprint::new(rng, tip));
-        Submission { packet: self.packet, fingerprint, ..submission }
+        let state = self.packet.map_or(EntryState::Waiting, EntryState::Unsettled);
+        Submission {
+            state,
+            proxy_requirement: ProxyRequirement::Unknown,
+            fingerprint,
+            ..submission
+        }
     }
 }
 
 pub fn encode_entry_file(network: Digest, submission: &Submission) -> Vec<u8> {
-    let file = EntryFile { format_version: FORMAT_VERSION, network, body: submission };
+    let body = StoredSubmission::new(submission);
+    let file = EntryFile { format_version: FORMAT_VERSION, network, body };
     let mut file = json!(file);
     file[CHECKSUM_FIELD] = compute_checksum(&file);
     serde_json::to_vec_pretty(&file).expect("all keys are strings")
@@ -98,7 +186,9 @@ pub fn decode_entry_file(
             serde_json::from_value::<V1Submission>(body).map_err(convert_error)?.migrate(rng)
         }
         (2..=3, None) | (4..=FORMAT_VERSION, Some(_)) => {
-            serde_json::from_value(body).map_err(convert_error)?
+            serde_json::from_value::<StoredSubmission>(body)
+                .map_err(convert_error)?
+                .migrate(format_version)
         }
         (version, Some(_)) => return Err(EntryFileError::UnknownFormat(version)),
         (version, None) => return Err(build_error(&format!("format {version} needs a checksum"))),
@@ -106,13 +196,10 @@ pub fn decode_entry_file(
     if submission.sealed.as_ref().is_some_and(|sealed| !sealed.is_well_formed()) {
         return Err(build_error(&"v2_entries has the wrong length"));
     }
-    submission.is_route_unknown |= format_version < 3;
     submission.is_unreported |= has_commands
         && format_version < 4
-        && submission.packet.is_some()
+        && submission.get_packet().is_some()
         && submission.fingerprint.is_some()
         && submission.count_parts().1 == 1;
-    // Earlier releases also stored this for a cascade that was newer than their directory.
-    submission.is_expired &= format_version >= 4;
     Ok((file_network == network).then_some(submission))
 }

@@ -29,6 +29,8 @@ mod stamp;
 mod submission;
 mod system_rng;
 mod task;
+#[cfg(test)]
+mod tests;
 mod timing;
 
 pub use builder::Payload;
@@ -49,7 +51,9 @@ pub use scheduler::tracing_risk::TracingRisk;
 pub use scheduler::{SchedulerAction, SchedulerCore, SchedulerEvent, SlotContent};
 pub use source::SourceCore;
 pub use stamp::{CHALLENGE_PATH, Challenge, DEFAULT_HASH_COUNT};
-pub use submission::{ContentKind, Packet, Saved, Submission, find_max_number};
+pub use submission::{
+    ContentKind, EntryState, Packet, ProxyRequirement, Saved, Submission, find_max_number,
+};
 pub use task::operation::{
     Completion, ConnectionId, EntryMarkers, EntryRole, HealthList, Operation, Responder,
     TransportError, TransportErrorKind,

@@ -49,7 +49,7 @@ impl SourceCore {
         mut submission: Submission,
     ) -> Task<Result<Saved, SendError>> {
         self.start_task(rng, EntryStorage::None, async move |session| {
-            let packet = submission.packet.clone();
+            let packet = submission.get_packet().cloned();
             match (session.submit(&mut submission, true, None).await, packet) {
                 (Err(SendError::Excluded), Some(packet)) => {
                     let reason = "another qmix process is sending it".into();
@@ -64,7 +64,7 @@ impl SourceCore {
 impl Session {
     async fn send_new_entry(&self, submission: &mut Submission) -> Result<Saved, SendError> {
         let result = self.continue_entry(submission, true).await;
-        if result.is_err() && submission.packet.is_none() {
+        if result.is_err() && submission.get_packet().is_none() {
             self.remove_entry(EntryRole::Main).await?;
         }
         result
@@ -103,7 +103,7 @@ impl Session {
             return Ok(saved);
         }
         // A posted part is settled, like the cover that it could have been.
-        if submission.count_parts().1 > 1 && submission.packet.is_none() {
+        if submission.count_parts().1 > 1 && submission.get_packet().is_none() {
             submission.check_sendable()?;
             return Err(RefusalError::LongTip.into());
         }
@@ -128,7 +128,7 @@ impl Session {
         }
         let saved = self.submit(submission, is_reported, None).await?;
         // Only the packet of the last part remains after its receipt.
-        submission.packet.as_ref().map(|_| saved).ok_or(RefusalError::LongTip.into())
+        submission.get_packet().map(|_| saved).ok_or(RefusalError::LongTip.into())
     }
 }
 

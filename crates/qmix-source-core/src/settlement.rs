@@ -18,8 +18,9 @@ use crate::post::Exchange;
 use crate::source::{EntryStorage, Session};
 use crate::task::io::race;
 use crate::{
-    ContentKind, CoverMode, EntryRole, InputError, Operation, Packet, Payload, RefusalError, Saved,
-    SendError, SourceCore, Submission, TracingRisk, VerifiedEpoch, encode_entry_file, lock_value,
+    ContentKind, CoverMode, EntryRole, EntryState, InputError, Operation, Packet, Payload,
+    ProxyRequirement, RefusalError, Saved, SendError, SourceCore, Submission, TracingRisk,
+    VerifiedEpoch, encode_entry_file, lock_value,
 };
 
 /// A packet of an outbox is posted at a multiple of this time after the health check. The time to
@@ -66,7 +67,9 @@ impl SourceCore {
         submission: &mut Submission,
         keeps_text: bool,
     ) -> Result<(), InputError> {
-        submission.requires_proxy |= self.has_proxy;
+        if self.has_proxy {
+            submission.proxy_requirement = ProxyRequirement::Required;
+        }
         if let (Some(tip), None, true) = (&submission.tip, &submission.sealed, keeps_text) {
             submission.sealed = Some(SealedTip::new(rng, &self.network.get_view(), tip)?);
         }
@@ -78,7 +81,7 @@ impl SourceCore {
         if !self.has_proxy {
             return submission.check_direct_route();
         }
-        (submission.requires_proxy, submission.is_route_unknown) = (true, false);
+        submission.proxy_requirement = ProxyRequirement::Required;
         Ok(())
     }
 }
@@ -95,7 +98,7 @@ impl Session {
     ) -> Result<Saved, SendError> {
         self.bind_route(submission)?;
         // Formats before 5 do not store the entry group.
-        if let Some(packet) = &submission.packet
+        if let Some(packet) = submission.get_packet()
             && submission.entry_identities.is_empty()
         {
             submission.entry_identities = self.network.find_entry_identities(packet.cascade);
@@ -106,7 +109,7 @@ impl Session {
         let settlement = self.settle_submission(submission, &progress).map(Some);
         let stop = self.io.run_until(deadline, self.io.wait_for_stop()).map(|_| None);
         let result = race(requirement, race(settlement, stop)).await;
-        let result = result.unwrap_or_else(|| match submission.packet.clone() {
+        let result = result.unwrap_or_else(|| match submission.get_packet().cloned() {
             Some(packet) => Err(SendError::Pending { packet, reason: progress.into_reason() }),
             None => Err(RefusalError::Stopped.into()),
         });
@@ -136,7 +139,7 @@ impl Session {
     ) -> Result<(), SendError> {
         match result {
             Ok(_) if has_next_part => {
-                (submission.packet, submission.has_abandoned_packet) = (None, false);
+                (submission.state, submission.has_abandoned_packet) = (EntryState::Waiting, false);
             }
             Ok(_) if is_reported => return self.remove_entry(EntryRole::Main).await,
             Ok(saved) => {
@@ -144,7 +147,7 @@ impl Session {
                 if markers.is_reported || !(submission.is_unreported || markers.is_repeated) {
                     return self.remove_entry(EntryRole::Main).await;
                 }
-                submission.record_receipt(&saved.receipt);
+                submission.record_receipt(saved);
             }
             Err(_) if submission.is_finished_cover() => {
                 return self.remove_entry(EntryRole::Main).await;
@@ -198,7 +201,7 @@ impl Session {
         submission.check_sendable()?;
         let mut route = Route::without_gateway(self.io.get_time());
         loop {
-            if let Some(packet) = &submission.packet {
+            if let Some(packet) = submission.get_packet() {
                 match self.settle_packet(packet, submission, route, progress).await {
                     Settlement::Saved(receipt) => {
                         let receipt = receipt.into_inner();
@@ -206,30 +209,30 @@ impl Session {
                         return Ok(Saved { packet: packet.clone(), receipt, post_count });
                     }
                     Settlement::Expired => {
-                        submission.is_expired = true;
+                        submission.state = EntryState::Expired(packet.clone());
                         return Err(SendError::Expired);
                     }
                     Settlement::Excluded if submission.kind == ContentKind::Unknown => {
-                        submission.packet = None;
+                        submission.state = EntryState::Waiting;
                         return Err(SendError::Excluded);
                     }
                     Settlement::Excluded => {}
                 }
             }
-            let result = match submission.packet.clone() {
+            let result = match submission.get_packet().cloned() {
                 None => self.prepare_packet(submission, EpochEvidence::ProofOrVotes).await,
                 Some(excluded) => self.replace_packet(&excluded, submission, progress).await,
             };
-            submission.packet = None;
+            submission.state = EntryState::Waiting;
             let (packet, admission_time);
             (packet, route, admission_time) = result?;
             self.seal_tip(submission)?;
             // From here on the outbox may hold the packet, even if this future is cancelled.
-            submission.packet = Some(packet);
+            submission.state = EntryState::Unsettled(packet);
             if self.storage != EntryStorage::None {
                 // A packet that a later run would not find must never be posted.
                 let result = self.store_entry(EntryRole::Main, submission).await;
-                result.inspect_err(|_| submission.packet = None)?;
+                result.inspect_err(|_| submission.state = EntryState::Waiting)?;
                 self.wait_for_post_time(admission_time).await;
             }
         }
@@ -312,8 +315,8 @@ impl Session {
             let cover = self.build_packet(&epoch, Payload::Cover).await?;
             // A later run continues this cover as it would continue the tip.
             let stored = Submission {
-                packet: Some(cover.clone()),
-                requires_proxy: self.has_proxy,
+                state: EntryState::Unsettled(cover.clone()),
+                proxy_requirement: submission.proxy_requirement,
                 directory_version: version,
                 entry_identities,
                 ..Submission::new_cover()

@@ -5,7 +5,6 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use qmix_crypto::{PublicIdentity, TipId};
 use qmix_protocol::api::{InclusionQuery, Receipt};
-use qmix_protocol::context::encode;
 use qmix_protocol::directory::Directory;
 use qmix_protocol::{CascadeId, Epoch};
 use rand::CryptoRng;
@@ -61,54 +60,58 @@ pub enum ContentKind {
     Unknown,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// How far the current part of a tip, or a cover packet, has come.
+#[derive(Clone, Debug, Default)]
+pub enum EntryState {
+    /// No packet can be delivered, so a new one may be built.
+    #[default]
+    Waiting,
+    /// The packet may have been posted, and is not proven excluded.
+    Unsettled(Packet),
+    /// The relays can no longer say whether they took the packet, so it is not posted again.
+    Expired(Packet),
+    /// The entry is only the record of a receipt. See [`Submission::is_unreported`].
+    Saved(Packet, Receipt),
+    /// The entry is only the record of a failure.
+    Failed { saved_part_count: usize, part_count: usize },
+}
+
+/// Whether an entry may leave without a proxy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ProxyRequirement {
+    #[default]
+    None,
+    /// The entry may have been written for a proxy, so only its user can let it leave without one.
+    Unknown,
+    /// A source with a proxy has stored or sent the entry.
+    Required,
+}
+
+#[derive(Clone, Debug, Default)]
 pub struct Submission {
     pub kind: ContentKind,
-    /// The newest packet, which may have been posted and is not proven excluded.
-    pub packet: Option<Packet>,
-    /// The relays can no longer say whether they took `packet`, so it is not posted again.
-    pub is_expired: bool,
+    pub(crate) state: EntryState,
+    pub proxy_requirement: ProxyRequirement,
     /// The recipient and text, which are never stored.
-    #[serde(skip)]
     pub(crate) tip: Option<Tip>,
     pub(crate) sealed: Option<SealedTip>,
     pub fingerprint: Option<Fingerprint>,
-    /// A source with a proxy has stored or sent this entry, so it is never sent without one.
-    #[serde(default)]
-    pub requires_proxy: bool,
     /// Orders and names the tips of one outbox, from 1. It is 0 for cover and in older formats.
-    #[serde(default)]
     pub number: u32,
-    /// The entry is from a format that did not record `requires_proxy`, so only its user can let it
-    /// leave without a proxy.
-    #[serde(default)]
-    pub is_route_unknown: bool,
-    /// A directory version that lists the cascade of `packet`, or 0 if none is known.
-    #[serde(default)]
+    /// A directory version that lists the cascade of the packet, or 0 if none is known.
     pub(crate) directory_version: u64,
-    /// The entry group of `packet`, for the time after its cascade's removal. It may be empty.
-    #[serde(default)]
+    /// The entry group of the packet, for the time after its cascade's removal. It may be empty.
     pub(crate) entry_identities: Vec<PublicIdentity>,
-    /// A command may be repeated for this tip. So the entry keeps `receipt` and `fingerprint` until
+    /// A command may be repeated for this tip. So the entry keeps the receipt and `fingerprint` until
     /// that repetition or a resumption has reported them.
-    #[serde(default)]
     pub is_unreported: bool,
-    /// The encoded receipt of `packet`, or empty.
-    #[serde(default, with = "hex")]
-    pub(crate) receipt: Vec<u8>,
-    /// The last result of [`Self::count_parts`], once a failure has erased the tip.
-    #[serde(default)]
-    pub(crate) final_progress: Option<(usize, usize)>,
+    // The remaining fields are not stored.
     /// The user has chosen to send the tip again, although an expired packet of it may have arrived.
-    #[serde(skip)]
     pub(crate) has_abandoned_packet: bool,
     /// The mode of a scheduler that holds the tip's next packet during a [`crate::TracingRisk`].
-    #[serde(skip)]
     pub(crate) hold_mode: Option<CoverMode>,
-    #[serde(skip)]
     pub(crate) post_gate: PostGate,
     /// The active cascade that is tried first for a new packet, instead of a random one.
-    #[serde(skip)]
     pub(crate) preferred_cascade: Option<CascadeId>,
 }
 
@@ -143,7 +146,7 @@ impl Submission {
 
     /// `packet` is posted as it is, and is never replaced by a new one.
     pub fn from_packet(packet: Packet) -> Self {
-        Self { packet: Some(packet), ..Self::default() }
+        Self { state: EntryState::Unsettled(packet), ..Self::default() }
     }
 
     /// Returns the new entry of a command that may be repeated.
@@ -168,14 +171,36 @@ impl Submission {
     /// Returns a submission that only settles the packet of this entry, which another process has
     /// locked. Returns `None` if no packet's receipt would be that of the whole tip.
     pub fn copy_packet(&self) -> Option<Self> {
-        let packet =
-            self.packet.clone().filter(|_| !self.is_expired && self.count_parts().1 == 1)?;
+        if matches!(self.state, EntryState::Expired(_)) || self.count_parts().1 > 1 {
+            return None;
+        }
         Some(Self {
-            requires_proxy: self.requires_proxy || self.is_route_unknown,
+            proxy_requirement: match self.proxy_requirement {
+                ProxyRequirement::None => ProxyRequirement::None,
+                _ => ProxyRequirement::Required,
+            },
             directory_version: self.directory_version,
             entry_identities: self.entry_identities.clone(),
-            ..Self::from_packet(packet)
+            ..Self::from_packet(self.get_packet()?.clone())
         })
+    }
+
+    /// Returns the newest packet, unless it is proven excluded.
+    pub fn get_packet(&self) -> Option<&Packet> {
+        match &self.state {
+            EntryState::Unsettled(packet)
+            | EntryState::Expired(packet)
+            | EntryState::Saved(packet, _) => Some(packet),
+            EntryState::Waiting | EntryState::Failed { .. } => None,
+        }
+    }
+
+    pub fn requires_proxy(&self) -> bool {
+        self.proxy_requirement == ProxyRequirement::Required
+    }
+
+    pub fn is_route_unknown(&self) -> bool {
+        self.proxy_requirement == ProxyRequirement::Unknown
     }
 
     /// Returns `None` for cover and for a sealed tip.
@@ -185,7 +210,7 @@ impl Submission {
 
     /// Returns whether this is a tip of a page, of which no packet has to be settled.
     pub fn is_waiting_for_page(&self, markers: EntryMarkers) -> bool {
-        self.packet.is_none()
+        self.get_packet().is_none()
             && self.sealed.is_some()
             && !self.is_unreported
             && !markers.is_repeated
@@ -200,59 +225,67 @@ impl Submission {
 
     /// Erases a discarded tip. Its slot continues with cover, so that the traffic does not change.
     pub(crate) fn replace_with_cover(&mut self) {
-        let Self { requires_proxy, preferred_cascade, .. } = *self;
-        *self = Self { requires_proxy, preferred_cascade, ..Self::new_cover() };
+        let Self { proxy_requirement, preferred_cascade, .. } = *self;
+        *self = Self { proxy_requirement, preferred_cascade, ..Self::new_cover() };
     }
 
     /// Reduces a tip to what a repetition of its command needs.
-    pub(crate) fn record_receipt(&mut self, receipt: &Receipt) {
-        (self.receipt, self.tip, self.sealed) = (encode(receipt), None, None);
+    pub(crate) fn record_receipt(&mut self, saved: &Saved) {
+        self.state = EntryState::Saved(saved.packet.clone(), saved.receipt.clone());
+        (self.tip, self.sealed) = (None, None);
     }
 
     /// Returns what [`Self::record_receipt`] has recorded.
     pub fn get_saved(&self) -> Option<Saved> {
-        let receipt = borsh::from_slice(&self.receipt).ok()?;
-        Some(Saved { packet: self.packet.clone()?, receipt, post_count: 0 })
+        let EntryState::Saved(packet, receipt) = &self.state else { return None };
+        Some(Saved { packet: packet.clone(), receipt: receipt.clone(), post_count: 0 })
     }
 
     /// Fails if the entry must not leave without a proxy.
     pub fn check_direct_route(&self) -> Result<(), SendError> {
-        match (self.requires_proxy, self.is_route_unknown) {
-            (true, _) => Err(SendError::ProxyRequired),
-            (false, true) => Err(SendError::UnknownRoute),
-            (false, false) => Ok(()),
+        match self.proxy_requirement {
+            ProxyRequirement::None => Ok(()),
+            ProxyRequirement::Unknown => Err(SendError::UnknownRoute),
+            ProxyRequirement::Required => Err(SendError::ProxyRequired),
         }
     }
 
     /// Returns the number of saved parts, and of all parts.
     pub fn count_parts(&self) -> (usize, usize) {
-        self.sealed.as_ref().map(SealedTip::count_parts).or(self.final_progress).unwrap_or((0, 1))
+        match self.state {
+            EntryState::Failed { saved_part_count, part_count } => (saved_part_count, part_count),
+            _ => self.sealed.as_ref().map_or((0, 1), SealedTip::count_parts),
+        }
     }
 
     /// Keeps only what is needed to report the failure of the tip, also in a later run.
     pub(crate) fn erase_tip(&mut self) {
-        self.final_progress = Some(self.count_parts());
+        if self.get_packet().is_none() {
+            let (saved_part_count, part_count) = self.count_parts();
+            self.state = EntryState::Failed { saved_part_count, part_count };
+        }
         (self.tip, self.sealed, self.fingerprint) = (None, None, None);
     }
 
     /// Returns whether this is cover without a packet that must be settled.
     pub(crate) fn is_finished_cover(&self) -> bool {
-        self.kind == ContentKind::Cover && (self.packet.is_none() || self.is_expired)
+        self.kind == ContentKind::Cover && !matches!(self.state, EntryState::Unsettled(_))
     }
 
     /// Allows a new packet although the expired one may have been delivered. Only the user decides that.
     pub(crate) fn abandon_expired_packet(&mut self) {
-        if std::mem::take(&mut self.is_expired) {
-            (self.packet, self.has_abandoned_packet) = (None, true);
+        if let EntryState::Expired(_) = self.state {
+            (self.state, self.has_abandoned_packet) = (EntryState::Waiting, true);
         }
     }
 
     /// Fails if nothing can be posted without a decision of the user.
     pub(crate) fn check_sendable(&self) -> Result<(), SendError> {
-        if self.is_expired {
+        if let EntryState::Expired(_) = self.state {
             return Err(SendError::Expired);
         }
-        let has_content = self.packet.is_some() || self.tip.is_some() || self.sealed.is_some();
+        let has_content =
+            self.get_packet().is_some() || self.tip.is_some() || self.sealed.is_some();
         if !has_content && self.kind != ContentKind::Cover {
             return Err(match self.count_parts() {
                 (0, _) => SendError::Excluded,
@@ -269,7 +302,7 @@ impl Submission {
         view: &DirectoryView,
         min_version: u64,
     ) -> Result<(), SendError> {
-        if let (None, None, Some(sealed)) = (&self.packet, &self.tip, &self.sealed) {
+        if let (None, None, Some(sealed)) = (self.get_packet(), &self.tip, &self.sealed) {
             sealed.find_candidates(view, min_version)?;
         }
         Ok(())

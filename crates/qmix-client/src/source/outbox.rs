@@ -11,7 +11,9 @@ use std::path::{Path, PathBuf};
 
 use qmix_crypto::{Digest, TipId};
 use qmix_protocol::directory::Directory;
-use qmix_source_core::{EntryName, Submission, decode_entry_file, find_max_number};
+use qmix_source_core::{
+    EntryName, ProxyRequirement, Submission, decode_entry_file, find_max_number,
+};
 
 use super::outbox_entry::{
     COMMAND_MARKER_EXTENSION, LockedNames, OutboxEntry, PROXY_MARKER_EXTENSION,
@@ -135,7 +137,7 @@ impl Outbox {
                 cover_count += usize::from(is_cover);
                 scan.claims.push(claim);
             } else if !is_cover {
-                let Submission { kind, requires_proxy, .. } = stored;
+                let (kind, requires_proxy) = (stored.kind, stored.requires_proxy());
                 let (path, saved) = (self.get_entry_path(name), stored.get_saved());
                 scan.unclaimed_tips.push(UnclaimedTip { path, kind, requires_proxy, saved });
             }
@@ -167,9 +169,12 @@ impl Outbox {
             if self.is_locked_as_pending(*name) {
                 let path = self.get_entry_path(*name);
                 let build_error = || FileError::invalid(&path, "another qmix process has this tip");
-                let (packet, submission) =
-                    stored.packet.clone().zip(stored.copy_packet()).ok_or_else(build_error)?;
-                let requires_proxy = submission.requires_proxy;
+                let (packet, submission) = stored
+                    .get_packet()
+                    .cloned()
+                    .zip(stored.copy_packet())
+                    .ok_or_else(build_error)?;
+                let requires_proxy = submission.requires_proxy();
                 let entry = ForeignEntry { outbox: self.clone(), name: *name, network, submission };
                 return Ok(TipClaim::Locked { id, packet, requires_proxy, entry });
             }
@@ -178,7 +183,7 @@ impl Outbox {
         for (name, stored) in &stored_entries {
             if stored.kind == ContentKind::Tip
                 && stored.fingerprint.is_none()
-                && stored.packet.is_some()
+                && stored.get_packet().is_some()
                 && (self.claim_entry(*name, network)?.is_some() || self.is_locked_as_pending(*name))
             {
                 let reason = "this earlier tip is stored without its text, so it may be the same \
@@ -204,7 +209,7 @@ impl Outbox {
     pub fn require_proxy(&self, network: Digest) -> Result<(), FileError> {
         let needs_marker = |name: &EntryName| {
             self.read_entry(*name, network)
-                .map_or(true, |stored| stored.is_some_and(|stored| !stored.requires_proxy))
+                .map_or(true, |stored| stored.is_some_and(|stored| !stored.requires_proxy()))
         };
         for name in self.list_entry_names()?.into_iter().filter(needs_marker) {
             self.create_marker(name, PROXY_MARKER_EXTENSION)?;
@@ -291,9 +296,11 @@ impl Outbox {
             return Ok(None);
         }
         let path = path.with_extension(PROXY_MARKER_EXTENSION);
-        submission.requires_proxy |=
-            path.try_exists().map_err(|cause| FileError::Read { path, cause })?;
-        submission.is_route_unknown &= !self.allows_direct_route && !submission.requires_proxy;
+        if path.try_exists().map_err(|cause| FileError::Read { path, cause })? {
+            submission.proxy_requirement = ProxyRequirement::Required;
+        } else if self.allows_direct_route && submission.is_route_unknown() {
+            submission.proxy_requirement = ProxyRequirement::None;
+        }
         Ok(Some(submission))
     }
 

@@ -83,7 +83,7 @@ impl Scheduler {
                 let (stored_entries, _) = self.outbox.read_entries(network)?;
                 claim.submission.number = self.lock_core().find_next_number(&stored_entries);
             }
-            if (lacks_number || (has_proxy && !claim.submission.requires_proxy))
+            if (lacks_number || (has_proxy && !claim.submission.requires_proxy()))
                 && let Err(error) = self.store_claim(&mut claim).await
             {
                 tracing::warn!("{} was not updated: {error}", claim.path().display());
@@ -101,10 +101,10 @@ impl Scheduler {
         has_unclaimed_tip: bool,
     ) -> Vec<ClaimedEntry> {
         let (cover, claims): (Vec<_>, Vec<_>) = claims.into_iter().partition(|claim| {
-            claim.submission.is_route_unknown && claim.kind() == ContentKind::Cover
+            claim.submission.is_route_unknown() && claim.kind() == ContentKind::Cover
         });
         let has_tip = has_unclaimed_tip
-            || claims.iter().any(|claim| claim.submission.is_route_unknown)
+            || claims.iter().any(|claim| claim.submission.is_route_unknown())
             || self.lock_core().has_unknown_route_tip();
         for claim in cover.into_iter().filter(|_| !has_tip) {
             if let Err(error) = claim.entry.remove().await {

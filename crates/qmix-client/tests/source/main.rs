@@ -20,6 +20,7 @@ mod sealed;
 mod slow_link;
 mod slow_replies;
 mod stale_directory;
+mod stored_formats;
 mod threads;
 mod tracing_risk;
 mod traffic;

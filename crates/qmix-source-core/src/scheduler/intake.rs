@@ -116,7 +116,7 @@ impl<E: Clone> SchedulerCore<E> {
         if let Some((name, stored)) = equal_entry {
             self.foreign_tips.retain(|(known_name, _)| known_name != name);
             self.foreign_tips.extend(stored.fingerprint.clone().map(|item| (*name, item)));
-            if stored.requires_proxy && !self.source.has_proxy && stored.get_saved().is_none() {
+            if stored.requires_proxy() && !self.source.has_proxy && stored.get_saved().is_none() {
                 return Err(SendError::ProxyRequired);
             }
         }
@@ -158,7 +158,7 @@ impl<E: Clone> SchedulerCore<E> {
 
     /// Returns whether a tip waits for the user's decision on its route.
     pub fn has_unknown_route_tip(&self) -> bool {
-        self.queues.held.iter().any(|job| job.submission.is_route_unknown)
+        self.queues.held.iter().any(|job| job.submission.is_route_unknown())
     }
 
     /// Records what a scan of the outbox has not adopted.
@@ -177,7 +177,7 @@ impl<E: Clone> SchedulerCore<E> {
         if let Some(fingerprint) = job.submission.fingerprint.clone() {
             self.listed_tips.push(ListedTip { id: job.id, fingerprint, thread_id: None });
         }
-        if job.submission.packet.is_none() {
+        if job.submission.get_packet().is_none() {
             self.queues.delay_next_tip(now, Pacing::get_resume_delay);
         }
         self.add_job(job);

@@ -20,7 +20,7 @@ use qmix_protocol::{CascadeId, Time};
 
 use crate::{
     BoxedRng, ContentKind, CoverMode, EntryName, Fingerprint, Job, JobOutcome, Pacing,
-    SchedulerStatus, SendError, SourceCore, TipState,
+    ProxyRequirement, SchedulerStatus, SendError, SourceCore, TipState,
 };
 use intake::ListedTip;
 use queues::{JobQueues, take_job};
@@ -161,7 +161,9 @@ impl<E: Clone> SchedulerCore<E> {
     pub fn confirm_tip(&mut self, id: TipId, excluded_names: &[String]) -> bool {
         let Some(mut job) = take_job(&mut self.queues.held, id) else { return false };
         // A confirmation answers only the question that the tip's state has asked.
-        if self.source.has_proxy || !std::mem::take(&mut job.submission.is_route_unknown) {
+        if !self.source.has_proxy && job.submission.is_route_unknown() {
+            job.submission.proxy_requirement = ProxyRequirement::None;
+        } else {
             job.submission.exclude_recipients(&self.source.get_directory(), excluded_names);
             job.submission.abandon_expired_packet();
         }
@@ -213,7 +215,7 @@ impl<E: Clone> SchedulerCore<E> {
                 }
                 queues.status.refusal = None;
                 // The packet of any earlier part has been removed.
-                if job.submission.packet.is_some() {
+                if job.submission.get_packet().is_some() {
                     return queues.set_tip_state(&job, TipState::Saved);
                 }
                 self.has_new_tip = true;

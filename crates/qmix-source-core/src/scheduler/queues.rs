@@ -8,8 +8,8 @@ use qmix_protocol::{CascadeId, Time};
 
 use crate::submission::PostGate;
 use crate::{
-    ContentKind, EntryName, Job, Pacing, SchedulerStatus, SendError, SlotContent, Submission,
-    TipState, TipStatus,
+    ContentKind, EntryName, Job, Pacing, ProxyRequirement, SchedulerStatus, SendError, SlotContent,
+    Submission, TipState, TipStatus,
 };
 
 /// Each claim holds an open file, so further cover waits without one. Dropping it instead would show
@@ -74,8 +74,8 @@ impl<E: Clone> JobQueues<E> {
         if kind == ContentKind::Cover {
             return;
         }
-        let Submission { packet, has_abandoned_packet, .. } = &job.submission;
-        let has_packet = packet.is_some() || *has_abandoned_packet;
+        let has_packet =
+            job.submission.get_packet().is_some() || job.submission.has_abandoned_packet;
         if let Some(status) = self.status.tips.iter_mut().find(|status| status.id == job.id) {
             (status.state, status.progress, status.has_packet) = (state, progress, has_packet);
         } else {
@@ -161,7 +161,7 @@ impl<E: Clone> JobQueues<E> {
     /// Records that `job` has a slot. A tip without a packet can be discarded until it is posted.
     pub fn start_job(&mut self, now: Time, job: &mut Job<E>) {
         let Job { id, entry, submission, .. } = job;
-        if submission.kind != ContentKind::Cover && submission.packet.is_none() {
+        if submission.kind != ContentKind::Cover && submission.get_packet().is_none() {
             submission.post_gate = PostGate::default();
             let post_gate = submission.post_gate.clone();
             self.running.push(RunningTip { id: *id, post_gate, entry: entry.clone() });
@@ -199,7 +199,7 @@ impl<E: Clone> JobQueues<E> {
 
     /// Adds `job` to the list in which it waits after `error`.
     pub fn add_job(&mut self, mut job: Job<E>, error: Option<SendError>) {
-        let posted_id = job.submission.packet.as_ref().map(|packet| packet.cascade);
+        let posted_id = job.submission.get_packet().map(|packet| packet.cascade);
         let has_packet = posted_id.is_some();
         let state = match &error {
             // No other process could send a tip whose only copy is in this one's memory.
@@ -209,7 +209,9 @@ impl<E: Clone> JobQueues<E> {
                     && job.submission.tip.is_some() =>
             {
                 self.unmarked_entries.push(job.entry.clone());
-                job.submission.is_route_unknown = true;
+                if !job.submission.requires_proxy() {
+                    job.submission.proxy_requirement = ProxyRequirement::Unknown;
+                }
                 TipState::UnknownRoute
             }
             Some(SendError::ProxyRequired) => {

@@ -1,0 +1,194 @@
+//! An entry group with real keys and signatures, and scripted answers.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, LazyLock};
+
+use qmix_crypto::{
+    Digest, IdentitySecret, LayerContext, LayerSeed, MailboxSecret, MerkleTree, aggregate_bls,
+    hash_packet,
+};
+use qmix_protocol::api::{
+    EpochKeys, ExcludedStatement, Health, IncludedStatement, InclusionQuery, InclusionResponse,
+    LaneReceipt, ReceiptStatement, Refusal, RefusalReason, SubmitResponse,
+};
+use qmix_protocol::certificate::EpochKeysStatement;
+use qmix_protocol::committee::{Certificate, MultiSignature, Signer, Statement};
+use qmix_protocol::context::encode;
+use qmix_protocol::directory::{
+    Cascade, CascadeState, Directory, Mailbox, MailboxState, Parameters, RelayDescriptor,
+};
+use qmix_protocol::ids::BucketIndex;
+use qmix_protocol::packet_format::DirectorySummary;
+use qmix_protocol::{CascadeId, Epoch, MemberIndex, MemberSet};
+
+use crate::{MemberRequest, Packet};
+
+pub const NETWORK: Digest = Digest([7; 32]);
+pub const MAILBOX: &str = "desk";
+const OVERLOADED: Refusal = Refusal { reason: RefusalReason::Overloaded, retry_after_ms: 0 };
+
+static SECRETS: LazyLock<[Arc<IdentitySecret>; 7]> = LazyLock::new(|| {
+    std::array::from_fn(|index| IdentitySecret::from_seed([index as u8; 32]).into())
+});
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Behavior {
+    Honest,
+    /// Answers no request.
+    Silent,
+    /// Passes the health check, and answers no post.
+    Censor,
+    /// Says that the epoch is closed, and signs an exclusion.
+    FalselyExclude,
+    /// Takes only packets with a stamp.
+    Overloaded,
+}
+
+pub struct Group {
+    pub directory: Arc<Directory>,
+    pub epoch: Epoch,
+    /// Members take these behaviors in the order in which they are first asked.
+    pub faults: VecDeque<Behavior>,
+    pub default_behavior: Behavior,
+    assigned_behaviors: BTreeMap<MemberIndex, Behavior>,
+    /// The packets that a batch holds.
+    pub included: Vec<Packet>,
+    signers: Vec<Signer>,
+    keys: BTreeMap<Epoch, Arc<EpochKeys>>,
+}
+
+impl Group {
+    pub fn new(faults: &[Behavior]) -> Self {
+        let describe_relay = |(index, secret): (u8, &Arc<IdentitySecret>)| RelayDescriptor {
+            name: index.to_string(),
+            identity: secret.get_public(),
+            peer_address: String::new(),
+            public_address: String::new(),
+            bandwidth_mbit: None,
+        };
+        let cascade = Cascade {
+            id: CascadeId(0),
+            state: CascadeState::Active,
+            parameters: Parameters::default(),
+            groups: vec![(0..).zip(&*SECRETS).map(describe_relay).collect()],
+        };
+        let committee = cascade.build_committees(NETWORK).unwrap().remove(0);
+        let signers = (committee.members().iter().zip(SECRETS.clone()))
+            .map(|(index, secret)| Signer { committee: committee.clone(), index, secret });
+        let mailbox = Mailbox {
+            name: MAILBOX.into(),
+            bucket: BucketIndex(1),
+            sealing_key: MailboxSecret::from_bytes([9; 32]).get_public(),
+            acknowledgement_key: [1; 32],
+            state: MailboxState::Open,
+            added_version: 1,
+            seal_version: 2,
+            is_closed_by_replacement: false,
+        };
+        let directory = Directory {
+            network: NETWORK,
+            version: 1,
+            cascades: vec![cascade],
+            bucket_count: 4,
+            mailboxes: vec![mailbox],
+            ..Directory::default()
+        };
+        Self {
+            directory: directory.into(),
+            epoch: Epoch(10),
+            faults: faults.iter().copied().collect(),
+            default_behavior: Behavior::Honest,
+            assigned_behaviors: BTreeMap::new(),
+            included: Vec::new(),
+            signers: signers.collect(),
+            keys: BTreeMap::new(),
+        }
+    }
+
+    /// Returns `None` if `member` never answers.
+    pub fn answer_request(
+        &mut self,
+        member: MemberIndex,
+        request: MemberRequest,
+    ) -> Option<Vec<u8>> {
+        if !self.assigned_behaviors.contains_key(&member) {
+            self.assigned_behaviors.extend(self.faults.pop_front().map(|fault| (member, fault)));
+        }
+        let behavior = *self.assigned_behaviors.get(&member).unwrap_or(&self.default_behavior);
+        Some(match (request, behavior) {
+            (_, Behavior::Silent) | (MemberRequest::Post { .. }, Behavior::Censor) => return None,
+            (MemberRequest::Health { is_stamped: false, .. }, Behavior::Overloaded) => {
+                encode(&Health::Refusing(OVERLOADED))
+            }
+            (MemberRequest::Post { stamp: None, .. }, Behavior::Overloaded) => {
+                encode(&SubmitResponse::Refused(OVERLOADED))
+            }
+            (MemberRequest::Health { .. }, _) => encode(&self.build_offer()),
+            (MemberRequest::Challenge, _) => encode(&[0u8; 32]),
+            (MemberRequest::Post { packet, .. }, _)
+                if behavior == Behavior::FalselyExclude || packet.epoch < self.epoch =>
+            {
+                encode(&SubmitResponse::EpochClosed)
+            }
+            (MemberRequest::Post { packet, .. }, _) => encode(&self.save_packet(member, packet)),
+            (MemberRequest::Inclusion { query, .. }, _) => {
+                encode(&self.answer_query(member, behavior, query))
+            }
+            (MemberRequest::OpenEpoch { .. }, _) => encode(&self.epoch),
+            (MemberRequest::DirectoryVersion, _) => encode(&self.directory.version),
+            (MemberRequest::DirectoryFile, _) => unreachable!("no member claims a newer version"),
+        })
+    }
+
+    fn build_offer(&mut self) -> Health {
+        let epoch = self.epoch;
+        if !self.keys.contains_key(&epoch) {
+            let layout = self.signers[0].committee.layout;
+            let context = LayerContext { network: NETWORK, cascade: 0, group: 0, epoch: epoch.0 };
+            let seed = LayerSeed::from_bytes([3; 32]);
+            let layer_keys = (0..layout.layer_count())
+                .map(|layer| seed.derive_secret(&context, layout, layer).get_public())
+                .collect();
+            let directory = DirectorySummary { version: 1, bucket_count: Some(4) };
+            let certificate = self.certify(EpochKeysStatement { epoch, directory, layer_keys });
+            self.keys.insert(epoch, EpochKeys { certificates: vec![certificate] }.into());
+        }
+        let (keys, timestamps) = (self.keys[&epoch].clone(), BTreeMap::new());
+        Health::Accepting { epoch, keys, opening_proof: None, timestamps, directory_version: 1 }
+    }
+
+    fn save_packet(&mut self, lane: MemberIndex, packet: Packet) -> SubmitResponse {
+        let tree = MerkleTree::new(vec![hash_packet(&packet.bytes)]);
+        let statement =
+            ReceiptStatement { epoch: packet.epoch, lane, height: 1, root: tree.root() };
+        if !self.included.contains(&packet) {
+            self.included.push(packet);
+        }
+        let certificate = self.certify(statement);
+        SubmitResponse::Saved(LaneReceipt { certificate, path: tree.get_proof(0) })
+    }
+
+    fn answer_query(
+        &self,
+        member: MemberIndex,
+        behavior: Behavior,
+        query: InclusionQuery,
+    ) -> InclusionResponse {
+        let signer = &self.signers[member.index()];
+        let is_honest = behavior != Behavior::FalselyExclude;
+        if is_honest && query.epoch >= self.epoch {
+            InclusionResponse::Pending
+        } else if is_honest && self.included.iter().any(|packet| packet.build_query() == query) {
+            InclusionResponse::Included(signer.sign_bls(&IncludedStatement(query)))
+        } else {
+            InclusionResponse::Excluded(signer.sign(&ExcludedStatement(query)))
+        }
+    }
+
+    fn certify<S: Statement>(&self, statement: S) -> Certificate<S> {
+        let signatures =
+            Vec::from_iter(self.signers[..5].iter().map(|item| item.sign_bls(&statement)));
+        let (signers, signature) = (MemberSet::all(5), aggregate_bls(&signatures).unwrap());
+        Certificate { statement, signature: MultiSignature { signers, signature } }
+    }
+}

@@ -1,0 +1,7 @@
+//! Tests on virtual time, which can require exact times. Those with sockets are in `qmix-client`.
+
+mod driver;
+mod group;
+mod scheduler;
+mod submission;
+mod tasks;

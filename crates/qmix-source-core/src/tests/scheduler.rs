@@ -1,0 +1,141 @@
+//! An open page. The default slot interval is 1,250 ms.
+
+use std::time::Duration;
+
+use qmix_crypto::TipId;
+use qmix_protocol::Time;
+
+use super::driver::Driver;
+use super::group::{Behavior, MAILBOX};
+use crate::{
+    CoverMode, Job, JobOutcome, SchedulerAction, SchedulerCore, SchedulerEvent, SlotContent,
+    Submission, TipState, TracingRisk,
+};
+
+const TIP_ID: TipId = TipId([1; 16]);
+
+struct Page {
+    driver: Driver<JobOutcome<()>>,
+    core: SchedulerCore<()>,
+    /// The start of each packet's task, and whether its content had waited in the scheduler.
+    packets: Vec<(Time, bool)>,
+}
+
+impl Page {
+    fn open(cover_mode: CoverMode) -> Self {
+        let mut driver = Driver::new(0, &[]);
+        let mut core = SchedulerCore::new(driver.create_rng(), driver.source.clone(), cover_mode);
+        core.handle_event(driver.now, SchedulerEvent::Start);
+        Self { driver, core, packets: Vec::new() }
+    }
+
+    fn add_tip(&mut self, text_bytes: usize) {
+        let (rng, source) = (&mut self.driver.create_rng(), &self.driver.source);
+        let tip =
+            source.create_long_tip(TIP_ID, MAILBOX.into(), "a".repeat(text_bytes), None, true);
+        let mut submission = self.core.create_submission(tip.unwrap(), true, &[]);
+        source.prepare_for_storage(rng, &mut submission, true).unwrap();
+        let job = Job::new((), [1; 16], true, submission);
+        self.core.handle_event(self.driver.now, SchedulerEvent::TipStored(job));
+    }
+
+    fn run_for(&mut self, milliseconds: u64) {
+        let end_time = self.driver.now + Duration::from_millis(milliseconds);
+        while self.driver.now < end_time {
+            let outcome = self.driver.run_until(self.core.poll_timeout().unwrap().min(end_time));
+            let event = outcome.map_or(SchedulerEvent::Timeout, SchedulerEvent::JobFinished);
+            self.core.handle_event(self.driver.now, event);
+            while let Some(action) = self.core.poll_action() {
+                let SchedulerAction::SendPacket { content, preferred_cascade } = action else {
+                    panic!("no member refuses a handshake, and no other process runs");
+                };
+                self.packets.push((self.driver.now, matches!(content, SlotContent::Job(_))));
+                let job = match content {
+                    SlotContent::Job(job) => *job,
+                    _ => Job::new((), [0; 16], true, Submission::new_cover()),
+                };
+                let task = self.core.start_job(self.driver.create_rng(), job, preferred_cascade);
+                self.driver.add_task(task);
+            }
+        }
+    }
+
+    fn get_tip_state(&self) -> TipState {
+        self.core.get_status(self.driver.now).tips[0].state.clone()
+    }
+
+    fn list_tip_times(&self) -> Vec<Time> {
+        self.packets.iter().filter(|(_, has_waited)| *has_waited).map(|(time, _)| *time).collect()
+    }
+}
+
+#[test]
+fn parts_of_a_tip_take_the_slots_of_cover_and_keep_a_gap() {
+    let mut page = Page::open(CoverMode::Directory);
+    page.run_for(3000);
+    page.add_tip(5000);
+    page.run_for(57_000);
+    assert_eq!(page.get_tip_state(), TipState::Saved);
+    assert!(page.packets.len() > 40);
+    for pair in page.packets.windows(2) {
+        assert!((1125..=1375).contains(&pair[1].0.since(pair[0].0).as_millis()), "{pair:?}");
+    }
+    let tip_times = page.list_tip_times();
+    assert_eq!(tip_times.len(), 3);
+    assert!(tip_times.windows(2).all(|pair| pair[1].since(pair[0]) > Duration::from_millis(2500)));
+}
+
+#[test]
+fn without_cover_a_tip_leaves_at_once_and_nothing_else_does() {
+    let mut page = Page::open(CoverMode::Off);
+    page.run_for(60_000);
+    page.add_tip(10);
+    let add_time = page.driver.now;
+    page.run_for(60_000);
+    assert_eq!((page.get_tip_state(), page.packets), (TipState::Saved, vec![(add_time, true)]));
+}
+
+#[test]
+fn tip_that_is_discarded_in_its_slot_is_replaced_by_cover() {
+    let mut page = Page::open(CoverMode::Off);
+    page.add_tip(10);
+    page.run_for(250);
+    assert!(page.core.discard_tip(TIP_ID, 0));
+    page.run_for(1000);
+    assert_eq!(page.driver.group.included.len(), 1);
+    assert_eq!(page.core.get_status(page.driver.now).saved_cover_count, 1);
+}
+
+#[test]
+fn tip_cannot_be_discarded_once_it_has_a_packet() {
+    let mut page = Page::open(CoverMode::Off);
+    page.add_tip(10);
+    page.run_for(310);
+    assert!(!page.core.discard_tip(TIP_ID, 0));
+    assert_eq!(page.get_tip_state(), TipState::Pending);
+}
+
+#[test]
+fn overload_slows_the_page_and_holds_a_long_tip_until_its_user_accepts_the_risk() {
+    let mut page = Page::open(CoverMode::Directory);
+    page.driver.group.default_behavior = Behavior::Overloaded;
+    page.run_for(5000);
+    page.add_tip(3000);
+    page.run_for(60_000);
+    assert!(page.packets.len() < 10 && page.list_tip_times().is_empty());
+    assert_eq!(page.get_tip_state(), TipState::Traceable(TracingRisk::Overload));
+    assert!(page.core.accept_tracing_risk(TIP_ID));
+    page.run_for(400_000);
+    assert_eq!(page.get_tip_state(), TipState::Saved);
+}
+
+#[test]
+fn page_skips_slots_while_its_link_answers_nothing() {
+    let mut page = Page::open(CoverMode::Directory);
+    page.driver.group.default_behavior = Behavior::Silent;
+    page.run_for(7000);
+    // The first check asks three members by 1.5 s, and all are overdue at 3 s, before the fourth slot.
+    assert_eq!(page.packets.len(), 3);
+    let status = page.core.get_status(page.driver.now);
+    assert_eq!(status.tracing_risk, Some(TracingRisk::SlowLink));
+}
