@@ -24,7 +24,13 @@ pub fn enlarge_udp_buffers(socket: &std::net::UdpSocket) -> io::Result<usize> {
     let options = SockRef::from(socket);
     options.set_send_buffer_size(UDP_BUFFER_BYTES)?;
     options.set_recv_buffer_size(UDP_BUFFER_BYTES)?;
-    Ok(options.recv_buffer_size()?.min(options.send_buffer_size()?))
+    get_min_buffer_bytes(&options)
+}
+
+fn get_min_buffer_bytes(options: &SockRef) -> io::Result<usize> {
+    // Linux reports twice the size that was set, since it counts its own bookkeeping too.
+    let divisor = if cfg!(target_os = "linux") { 2 } else { 1 };
+    Ok(options.recv_buffer_size()?.min(options.send_buffer_size()?) / divisor)
 }
 
 pub fn bind_socket(address: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
@@ -168,6 +174,14 @@ mod tests {
             }
             Ok(())
         }
+    }
+
+    #[test]
+    fn buffer_size_is_reported_as_it_was_set() {
+        let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let options = SockRef::from(&socket);
+        options.set_recv_buffer_size(50_000).unwrap();
+        assert_eq!(get_min_buffer_bytes(&options).unwrap(), 50_000);
     }
 
     #[tokio::test]
