@@ -14,6 +14,7 @@ use quinn::AsyncUdpSocket;
 use crate::buckets::custody::Custody;
 use crate::metrics::Metrics;
 use crate::net::parity::ParityReceiver;
+use crate::net::threads::LinkThreads;
 use crate::net::tls::TlsIdentity;
 use crate::removed_entries::RemovedEntries;
 use crate::storage::{Disk, Volume};
@@ -42,6 +43,5 @@ pub struct Services {
     pub tls: TlsIdentity,
     pub parity: Arc<ParityReceiver>,
     pub uplink: Arc<Uplink>,
-    /// Runs the links between relays.
-    pub link_runtime: tokio::runtime::Handle,
+    pub link_threads: LinkThreads,
 }

@@ -6,6 +6,7 @@ pub(crate) mod listener;
 #[cfg(test)]
 pub mod memory_socket;
 pub(crate) mod parity;
+pub(crate) mod threads;
 pub(crate) mod tls;
 pub(crate) mod udp;
 

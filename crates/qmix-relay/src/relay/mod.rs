@@ -14,7 +14,7 @@ use futures_util::FutureExt;
 use qmix_client::directory::{DirectoryLoader, LoadError};
 use qmix_protocol::directory::Directory;
 use tokio::net::TcpListener;
-use tokio::runtime::{Handle, Runtime};
+use tokio::runtime::Runtime;
 use tokio::sync::watch;
 use tokio_util::sync::DropGuard;
 
@@ -25,6 +25,7 @@ use crate::https::server::{Server, ServerLimits};
 use crate::https::spool::ResponseSpool;
 use crate::identity_file::read_identity_file;
 use crate::net::listener::bind_listener;
+use crate::net::threads::LinkThreads;
 use crate::net::tls::TlsIdentity;
 use crate::process::{raise_file_limit, wait_for_shutdown};
 use crate::removed_entries::RemovedEntries;
@@ -44,7 +45,6 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(100);
 /// More threads for network I/O only add wake-ups.
 const MAX_IO_THREAD_COUNT: usize = 8;
-const MAX_LINK_THREAD_COUNT: usize = 4;
 
 /// A running relay. Dropping it stops the relay without waiting.
 pub struct Relay {
@@ -58,17 +58,10 @@ pub struct Relay {
 impl Relay {
     /// Locks the data directory, loads the directory, starts the members and opens both ports.
     pub async fn start(environment: Environment, config: RelayConfig) -> Result<Self> {
-        Self::start_with_runtime(environment, config, Handle::current()).await
-    }
-
-    async fn start_with_runtime(
-        environment: Environment,
-        config: RelayConfig,
-        link_runtime: Handle,
-    ) -> Result<Self> {
         let identity = read_identity_file(&config.identity_key_file)?;
         let scope = Scope::create_root();
         let scope_guard = scope.cancel_on_drop();
+        let link_threads = LinkThreads::start()?;
         let services = Arc::new(Services {
             disk: Disk::open(&config.data_directory, environment.volume.clone())?,
             volume: environment.volume,
@@ -81,8 +74,11 @@ impl Relay {
             metrics: Arc::default(),
             tls: TlsIdentity::new(&identity)?,
             parity: Arc::default(),
-            uplink: Uplink::start(&scope.with_runtime(&link_runtime), config.bandwidth_mbit),
-            link_runtime,
+            uplink: Uplink::start(
+                &scope.with_runtime(&link_threads.outbound),
+                config.bandwidth_mbit,
+            ),
+            link_threads,
         });
         let (peer_address, public_address) =
             (config.peer_listen_address, config.public_listen_address);
@@ -256,14 +252,9 @@ pub fn run_relay(environment: Environment, config: RelayConfig) -> Result<()> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count);
     pool.thread_name(|_| "compute".into()).build_global()?;
     let runtime = build_runtime("io", thread_count.min(MAX_IO_THREAD_COUNT))?;
-    // Votes and acknowledgements must not wait behind the handshakes of sources.
-    let link_runtime = build_runtime("link", thread_count.min(MAX_LINK_THREAD_COUNT))?;
     let result = runtime.block_on(async {
-        let relay =
-            Relay::start_with_runtime(environment, config, link_runtime.handle().clone()).await?;
-        relay.run_until(wait_for_shutdown()).await
+        Relay::start(environment, config).await?.run_until(wait_for_shutdown()).await
     });
     runtime.shutdown_background();
-    link_runtime.shutdown_background();
     result
 }

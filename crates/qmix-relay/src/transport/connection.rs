@@ -66,7 +66,10 @@ impl Runtime for EndpointRuntime {
         TokioRuntime.new_timer(deadline)
     }
 
-    fn spawn(&self, mut task: Pin<Box<dyn Future<Output = ()> + Send>>) {
+    /// quinn's endpoint passes datagrams to a connection through an unbounded channel. Both run on one
+    /// thread, and without Tokio's budget the connection empties it before the endpoint reads again.
+    fn spawn(&self, task: Pin<Box<dyn Future<Output = ()> + Send>>) {
+        let mut task = tokio::task::unconstrained(task);
         let cancellation = self.next_cancellation.lock().clone();
         self.scope.spawn_task(async move {
             if cancellation.run_until_cancelled(&mut task).await.is_none() {

@@ -79,9 +79,14 @@ pub fn open_peer_port(
     identity: &IdentitySecret,
     address: SocketAddr,
 ) -> anyhow::Result<PeerPort> {
-    let _guard = services.link_runtime.enter();
+    let _guard = services.link_threads.inbound.enter();
     let socket = services.parity.clone().wrap_socket((services.bind_socket)(address, None)?);
-    PeerPort::new(scope.with_runtime(&services.link_runtime), socket, &services.tls, identity)
+    PeerPort::new(
+        scope.with_runtime(&services.link_threads.inbound),
+        socket,
+        &services.tls,
+        identity,
+    )
 }
 
 impl PeerPort {

@@ -88,9 +88,10 @@ impl Link {
         keys: SendStream,
         frames: RecvStream,
     ) {
+        let scope = self.scope.with_runtime(&self.services.link_threads.inbound);
         let mut reader = self.reader.lock();
         let (link, replaced) = (self.clone(), reader.take().inspect(|reader| reader.abort()));
-        *reader = Some(self.scope.spawn_task(async move {
+        *reader = Some(scope.spawn_task(async move {
             // Control messages stay in order because the old reader ends first.
             if let Some(replaced) = replaced {
                 let _ = replaced.await;

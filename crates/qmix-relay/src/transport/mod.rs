@@ -111,7 +111,7 @@ impl Transport {
         config: &MemberConfig,
     ) -> Arc<Self> {
         let own_position = get_own_position(config);
-        let scope = scope.with_runtime(&services.link_runtime);
+        let scope = scope.with_runtime(&services.link_threads.outbound);
         let peers = list_members(cascade).filter(|&(peer, _)| {
             peer != own_position && peer.group.0.abs_diff(own_position.group.0) <= 1
         });
