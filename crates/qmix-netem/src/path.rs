@@ -121,9 +121,14 @@ impl Path {
             .then(|| self.reorder_delay.mul_f64(self.rng.lock().random()))
     }
 
+    /// Returns whether a datagram waits for anything but the bottleneck.
+    pub fn has_delay(&self) -> bool {
+        !(self.delay + self.jitter + self.reorder_delay).is_zero()
+    }
+
     /// Returns whether a datagram can bypass the queue, which saves its copy.
     pub fn is_immediate(&self) -> bool {
-        (self.delay + self.jitter + self.reorder_delay).is_zero()
+        !self.has_delay()
             && self.bottleneck.as_ref().is_none_or(|link| link.get_rate_mbit().is_none())
             && (self.is_open)()
     }

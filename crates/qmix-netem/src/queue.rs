@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
 
 use tokio::time::{Instant, Sleep, sleep_until};
 
@@ -12,6 +13,8 @@ pub struct DelayQueue<Metadata> {
     /// Batches of datagrams, by their arrival time and then in the order of insertion.
     batches: BTreeMap<(Instant, u64), (Metadata, Vec<u8>)>,
     inserted_count: u64,
+    /// A batch may leave this long before its arrival time, also without entering the queue.
+    tolerance: Option<Duration>,
     /// The arrival time of the latest batch. Jitter does not let another one overtake it.
     last_arrival_time: Instant,
     timer: Pin<Box<Sleep>>,
@@ -20,11 +23,12 @@ pub struct DelayQueue<Metadata> {
 }
 
 impl<Metadata: Clone> DelayQueue<Metadata> {
-    pub fn new() -> Self {
+    pub fn new(tolerance: Option<Duration>) -> Self {
         let now = Instant::now();
         Self {
             batches: BTreeMap::new(),
             inserted_count: 0,
+            tolerance,
             last_arrival_time: now,
             timer: Box::pin(sleep_until(now)),
             waker: None,
@@ -33,6 +37,11 @@ impl<Metadata: Clone> DelayQueue<Metadata> {
 
     pub fn is_empty(&self) -> bool {
         self.batches.is_empty()
+    }
+
+    pub fn can_bypass(&self, arrival_time: Instant) -> bool {
+        self.is_empty()
+            && self.tolerance.is_some_and(|early| arrival_time <= Instant::now() + early)
     }
 
     /// Queues `batch`, of which `path` may delay single datagrams beyond `arrival_time`. Each datagram
@@ -73,7 +82,7 @@ impl<Metadata: Clone> DelayQueue<Metadata> {
         self.waker = Some(context.waker().clone());
         let Some(first) = self.batches.first_entry() else { return Poll::Pending };
         let (arrival_time, _) = *first.key();
-        if arrival_time > Instant::now() {
+        if arrival_time > Instant::now() + self.tolerance.unwrap_or_default() {
             self.timer.as_mut().reset(arrival_time);
             ready!(self.timer.as_mut().poll(context));
         }
@@ -85,7 +94,6 @@ impl<Metadata: Clone> DelayQueue<Metadata> {
 #[cfg(test)]
 mod tests {
     use std::future::poll_fn;
-    use std::time::Duration;
 
     use super::*;
 
@@ -94,7 +102,7 @@ mod tests {
         let (delay, reorder_delay) = (Duration::from_millis(100), Duration::from_millis(20));
         let path = Path::new(None, Box::new(|| true), 1);
         let path = Path { reorder_fraction: 0.1, reorder_delay, ..path };
-        let (mut queue, start) = (DelayQueue::new(), Instant::now());
+        let (mut queue, start) = (DelayQueue::new(None), Instant::now());
         let batch = Vec::from_iter((0..10_000u32).flat_map(u32::to_be_bytes));
         queue.push_batch(&path, start + delay, (), &batch, 4);
         let ((), ordered) = poll_fn(|context| queue.poll_batch(context)).await;

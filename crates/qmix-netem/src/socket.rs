@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use quinn::udp::{RecvMeta, Transmit};
@@ -14,6 +15,10 @@ use tokio::task::JoinHandle;
 
 use crate::path::Path;
 use crate::queue::DelayQueue;
+
+/// A datagram that waits only for the downlink's cap may arrive this much early, which saves a copy and
+/// a wake-up. The timers of both ends are about as late.
+const RECEIVE_TOLERANCE: Duration = Duration::from_millis(2);
 
 type SendQueue = Arc<Mutex<DelayQueue<Transmit<'static>>>>;
 
@@ -30,7 +35,9 @@ pub struct EmulatedSocket {
 
 impl EmulatedSocket {
     pub fn new(inner: Arc<dyn AsyncUdpSocket>, send_path: Path, receive_path: Path) -> Self {
-        let (outgoing, incoming) = (Arc::new(DelayQueue::new().into()), DelayQueue::new().into());
+        let outgoing = Arc::new(DelayQueue::new(None).into());
+        let tolerance = (!receive_path.has_delay()).then_some(RECEIVE_TOLERANCE);
+        let incoming = DelayQueue::new(tolerance).into();
         let sender = tokio::spawn(send_delayed(Arc::downgrade(&inner), Arc::clone(&outgoing)));
         Self { inner, send_path, receive_path, outgoing, incoming, sender }
     }
@@ -81,14 +88,22 @@ impl AsyncUdpSocket for EmulatedSocket {
             return self.inner.poll_recv(context, buffers, metadata);
         }
         while let Poll::Ready(count) = self.inner.poll_recv(context, buffers, metadata)? {
-            for (buffer, &metadata) in buffers.iter().zip(&metadata[..count]) {
-                let batch = &buffer[..metadata.len];
-                let contents = path.filter_datagrams(batch, metadata.stride, metadata.addr);
+            for (buffer, batch) in buffers.iter().zip(&mut metadata[..count]) {
+                let original = std::mem::replace(batch, RecvMeta { len: 0, ..*batch });
+                let contents =
+                    path.filter_datagrams(&buffer[..original.len], batch.stride, batch.addr);
                 if !contents.is_empty()
                     && let Some(arrival_time) = path.draw_arrival_time(contents.len())
                 {
-                    incoming.push_batch(path, arrival_time, metadata, &contents, metadata.stride);
+                    if contents.len() == original.len && incoming.can_bypass(arrival_time) {
+                        *batch = original;
+                    } else {
+                        incoming.push_batch(path, arrival_time, original, &contents, batch.stride);
+                    }
                 }
+            }
+            if metadata[..count].iter().any(|batch| batch.len > 0) {
+                return Poll::Ready(Ok(count));
             }
         }
         let (original, contents) = ready!(incoming.poll_batch(context));
