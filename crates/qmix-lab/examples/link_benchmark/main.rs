@@ -50,6 +50,14 @@ struct Arguments {
     /// An emulated share of lost datagrams, each way
     #[arg(long, default_value_t = 0.0)]
     loss_percent: f64,
+    /// An emulated share of datagrams that are late by up to `--reorder-delay-ms`, each way
+    #[arg(long, default_value_t = 0.0, requires = "reorder_delay_ms")]
+    reorder_percent: f64,
+    #[arg(long, default_value_t = 0)]
+    reorder_delay_ms: u32,
+    /// An emulated cap at `--bandwidth-mbit`, behind a queue of this length
+    #[arg(long, requires = "bandwidth_mbit")]
+    queue_ms: Option<u32>,
     /// The burst size of each series
     #[arg(long, value_delimiter = ',', default_value = "1,10")]
     burst_megabytes: Vec<usize>,
@@ -65,7 +73,9 @@ struct Arguments {
 
 impl Arguments {
     fn write_config(&self, root: &Path) -> Result<RelayFile> {
-        let Self { delay_ms, mtu, loss_percent, .. } = *self;
+        let Self {
+            delay_ms, mtu, loss_percent, reorder_percent, reorder_delay_ms, queue_ms, ..
+        } = *self;
         let spec = NetworkSpec {
             seed: Default::default(),
             group_count: 1,
@@ -73,6 +83,10 @@ impl Arguments {
                 delay_ms: [delay_ms; 2],
                 mtu,
                 loss_percent,
+                reorder_percent,
+                reorder_delay_ms,
+                queue_ms,
+                bandwidth_mbit: queue_ms.and(self.bandwidth_mbit),
                 ..Default::default()
             }),
             bandwidth_mbit: self.bandwidth_mbit,
