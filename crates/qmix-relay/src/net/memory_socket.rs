@@ -19,9 +19,24 @@ pub const ADDRESS: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCAL
 #[derive(Debug, Default)]
 pub struct Wire {
     pub datagrams: Mutex<VecDeque<Vec<u8>>>,
-    /// The time and the bytes of each transmission.
-    pub transmissions: Mutex<Vec<(tokio::time::Instant, usize)>>,
+    pub history: Mutex<History>,
     reader: AtomicWaker,
+}
+
+#[derive(Debug, Default)]
+pub struct History {
+    pub transmission_count: usize,
+    pub last_datagram: Vec<u8>,
+}
+
+impl Wire {
+    pub fn push_datagrams(&self, datagrams: Vec<Vec<u8>>) {
+        let mut history = self.history.lock();
+        history.transmission_count += 1;
+        history.last_datagram = datagrams.last().cloned().unwrap_or_default();
+        self.datagrams.lock().extend(datagrams);
+        self.reader.wake();
+    }
 }
 
 #[derive(Debug)]
@@ -42,10 +57,7 @@ impl UdpPoller for WritablePoller {
 impl AsyncUdpSocket for MemorySocket {
     fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
         let datagrams = transmit.contents.chunks(transmit.segment_size.unwrap_or(usize::MAX));
-        self.outgoing.datagrams.lock().extend(datagrams.map(<[u8]>::to_vec));
-        let transmission = (tokio::time::Instant::now(), transmit.contents.len());
-        self.outgoing.transmissions.lock().push(transmission);
-        self.outgoing.reader.wake();
+        self.outgoing.push_datagrams(datagrams.map(<[u8]>::to_vec).collect());
         Ok(())
     }
 

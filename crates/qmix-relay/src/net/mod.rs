@@ -1,5 +1,6 @@
 //! Sockets and TLS for the HTTPS port and the peer port.
 
+pub(crate) mod batching;
 mod dual_stack;
 pub(crate) mod eviction;
 pub(crate) mod listener;

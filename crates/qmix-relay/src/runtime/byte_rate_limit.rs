@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep_until};
 
 #[derive(Debug)]
 pub struct ByteRateLimit {
-    bytes_per_second: f64,
+    bytes_per_second: Mutex<f64>,
     /// Unused capacity is kept for this long.
     burst: Duration,
     start: Instant,
@@ -18,7 +18,13 @@ pub struct ByteRateLimit {
 
 impl ByteRateLimit {
     pub fn new(bytes_per_second: f64, burst: Duration) -> Self {
+        let bytes_per_second = bytes_per_second.into();
         Self { bytes_per_second, burst, start: Instant::now(), limit: Mutex::default() }
+    }
+
+    /// Applies to the bytes that are counted from now on.
+    pub fn set_rate(&self, bytes_per_second: f64) {
+        *self.bytes_per_second.lock() = bytes_per_second;
     }
 
     /// Counts `byte_count` bytes without waiting. Returns the ready time before they were counted.
@@ -36,7 +42,7 @@ impl ByteRateLimit {
     }
 
     fn compute_cost(&self, byte_count: usize) -> Duration {
-        Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second)
+        Duration::from_secs_f64(byte_count as f64 / *self.bytes_per_second.lock())
     }
 
     /// Returns whether the counted bytes are within the limit.

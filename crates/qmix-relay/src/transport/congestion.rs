@@ -15,6 +15,7 @@ use quinn_proto::RttEstimator;
 use super::backlog::Backlog;
 use crate::net::get_time;
 use crate::net::parity::LossMonitor;
+use crate::runtime::byte_rate_limit::ByteRateLimit;
 
 /// The lowest rate, as a fraction of `max_rate`.
 const MIN_RATE_FRACTION: f64 = 1.0 / 64.0;
@@ -46,8 +47,18 @@ const MAX_INCREASE: f64 = 0.2;
 const MIN_ROUND_DURATION: Duration = Duration::from_millis(100);
 /// The rate rises only if sending took this fraction of the round, so only a used rate is kept.
 const MIN_UTILIZATION: f64 = 0.5;
-/// The window covers at least this time, for which a busy peer may delay its acknowledgements.
-const MIN_WINDOW_DURATION: Duration = Duration::from_millis(20);
+/// Each acknowledgement wakes a thread at both ends.
+pub const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(20);
+/// The window covers a round trip and this time, for which a busy peer may delay its acknowledgements.
+const WINDOW_MARGIN: Duration = MAX_ACKNOWLEDGEMENT_DELAY.saturating_mul(2);
+/// A busy connection wakes at this interval, and sends that time's data at once.
+pub const PACING_INTERVAL: Duration = Duration::from_millis(3);
+/// The longest burst, which a connection sends after it was idle or its thread woke late.
+const PACING_BURST: Duration = Duration::from_millis(8);
+/// quinn does not pace a connection whose window exceeds `u32::MAX`.
+const UNPACED_WINDOW: u64 = 1 << 32;
+/// quinn sends up to this many datagrams before it calls `on_sent`.
+const MAX_TRANSMIT_DATAGRAM_COUNT: u64 = 10;
 const MIN_WINDOW_DATAGRAM_COUNT: u64 = 4;
 /// The lowest round-trip time expires within twice this time, since routes change.
 const BASE_RTT_PERIOD: Duration = Duration::from_secs(10);
@@ -69,6 +80,10 @@ struct Round {
 pub struct RateController {
     backlog: Arc<Backlog>,
     monitor: Arc<LossMonitor>,
+    /// Has `rate`, for the connection's socket.
+    pub pacing_limit: Arc<ByteRateLimit>,
+    /// An upper bound, which each acknowledgement makes exact.
+    in_flight_bytes: u64,
     loss_credit_bytes: f64,
     max_rate: f64,
     rate: f64,
@@ -90,12 +105,15 @@ impl RateController {
         initial_rate: f64,
         max_rate: f64,
     ) -> Self {
+        let rate = initial_rate.max(MIN_RATE_FRACTION * max_rate);
         Self {
             backlog,
             monitor,
+            pacing_limit: ByteRateLimit::new(rate, PACING_BURST).into(),
+            in_flight_bytes: 0,
             loss_credit_bytes: MAX_LOSS_CREDIT_BYTES,
             max_rate,
-            rate: initial_rate.max(MIN_RATE_FRACTION * max_rate),
+            rate,
             increase: MAX_INCREASE,
             decrease_time: get_time(),
             round: Round::default(),
@@ -172,6 +190,14 @@ impl RateController {
             (self.min_rtts, self.period_start) = ([self.min_rtts[1], Duration::MAX], now);
         }
         self.rate = self.rate.clamp(MIN_RATE_FRACTION * self.max_rate, self.max_rate);
+        self.pacing_limit.set_rate(self.rate);
+    }
+
+    /// The window does not grow with a long queue, and so limits it before the rate reacts.
+    fn compute_window(&self) -> u64 {
+        let max_duration = self.get_base_rtt().saturating_add(MAX_QUEUE_DELAY);
+        let window = self.rate * max_duration.min(self.rtt + WINDOW_MARGIN).as_secs_f64();
+        (window as u64).max(MIN_WINDOW_DATAGRAM_COUNT * self.datagram_bytes)
     }
 }
 
@@ -184,6 +210,7 @@ impl ControllerFactory for RateController {
 
 impl Controller for RateController {
     fn on_sent(&mut self, _now: Instant, byte_count: u64, _packet_number: u64) {
+        self.in_flight_bytes += byte_count;
         self.backlog.remove_datagrams(byte_count, byte_count.div_ceil(self.datagram_bytes));
     }
 
@@ -192,7 +219,8 @@ impl Controller for RateController {
         self.record_delivery(now, sent, bytes);
     }
 
-    fn on_end_acks(&mut self, now: Instant, _: u64, is_app_limited: bool, _: Option<u64>) {
+    fn on_end_acks(&mut self, now: Instant, in_flight: u64, is_app_limited: bool, _: Option<u64>) {
+        self.in_flight_bytes = in_flight;
         if is_app_limited {
             self.backlog.clear();
         }
@@ -216,12 +244,12 @@ impl Controller for RateController {
         self.datagram_bytes = mtu.into();
     }
 
-    /// quinn paces a connection at 1.25 windows per round trip. The window does not grow with a long
-    /// queue, and so limits it before the rate reacts.
+    /// quinn's pacer derives its rate from the window, and loses the time by which a timer is late. So
+    /// `pacing_limit` replaces it, and quinn gets the window only when that may stop a transmission.
     fn window(&self) -> u64 {
-        let rtt = self.rtt.min(self.get_base_rtt().saturating_add(MAX_QUEUE_DELAY));
-        let window = self.rate * rtt.max(MIN_WINDOW_DURATION).as_secs_f64();
-        (window as u64).max(MIN_WINDOW_DATAGRAM_COUNT * self.datagram_bytes)
+        let max_bytes = self.in_flight_bytes + MAX_TRANSMIT_DATAGRAM_COUNT * self.datagram_bytes;
+        let window = self.compute_window();
+        if max_bytes < window { UNPACED_WINDOW } else { window }
     }
 
     fn initial_window(&self) -> u64 {
@@ -282,7 +310,7 @@ mod tests {
             self.now += duration;
             let queued_bytes = byte_count.min(self.max_queued_bytes);
             let rtt = RTT + Duration::from_secs_f64(queued_bytes / self.capacity);
-            let window = RateController { rtt, ..self.controller.clone() }.window() as f64;
+            let window = RateController { rtt, ..self.controller.clone() }.compute_window() as f64;
             self.queued_bytes =
                 (window - self.capacity * RTT.as_secs_f64()).clamp(0.0, queued_bytes);
             byte_count - queued_bytes

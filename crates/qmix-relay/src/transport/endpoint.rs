@@ -12,21 +12,23 @@ use quinn::{
     ServerConfig, TransportConfig,
 };
 use quinn_proto::RandomConnectionIdGenerator;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::Link;
 use super::backlog::Backlog;
 use super::budget::MAX_WINDOW_BYTES;
-use super::congestion::RateController;
+use super::congestion::{MAX_ACKNOWLEDGEMENT_DELAY, PACING_INTERVAL, RateController};
 use super::connection::{EndpointRuntime, OwnedConnection};
 use super::wire::Class;
 use crate::metrics::Metrics;
+use crate::net::batching::BatchingSocket;
 use crate::net::parity::{self, LossMonitor, ParitySender, SentBytes};
 use crate::net::tls::TlsIdentity;
 use crate::net::udp::{MAX_PAYLOAD_BYTES, build_layered_socket, enlarge_receive_buffers};
 use crate::runtime::byte_rate_limit::ByteRateLimit;
 use crate::runtime::scope::Scope;
 use crate::services::Services;
-use crate::uplink::Uplink;
+use crate::uplink::{Uplink, pace_socket};
 
 /// What a connection may send before it is known to come from a peer.
 const INITIAL_WINDOW_BYTES: u32 = 1 << 10;
@@ -35,8 +37,7 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// Heavy loss resembles a path that has stopped carrying large datagrams, so they are soon tried again.
 const MTU_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Acknowledging every second datagram, as is the default, would cost CPU time and gain nothing.
-const DATAGRAMS_PER_ACKNOWLEDGEMENT: u32 = 32;
-const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(5);
+const DATAGRAMS_PER_ACKNOWLEDGEMENT: u32 = 256;
 /// The memory for loss reports, which are QUIC datagrams, at each end.
 const REPORT_BUFFER_BYTES: usize = 1 << 10;
 
@@ -125,6 +126,7 @@ pub(super) struct OutgoingConnection {
     #[deref]
     connection: OwnedConnection,
     pub parity: Arc<ParitySender>,
+    _flusher: AbortOnDropHandle<()>,
 }
 
 impl Link {
@@ -164,22 +166,28 @@ impl Connector {
         let monitor = Arc::<LossMonitor>::default();
         let (backlog, max_rate) = (self.backlog.clone(), self.uplink.max_rate);
         let controller = RateController::new(backlog, monitor.clone(), self.initial_rate, max_rate);
+        let pacing_limit = controller.pacing_limit.clone();
         let mut transport = build_transport_config();
         transport.congestion_controller_factory(Arc::new(controller));
         transport.datagram_receive_buffer_size(Some(REPORT_BUFFER_BYTES));
         transport.keep_alive_interval(Some(KEEP_ALIVE_INTERVAL));
         let mut config = ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls_config)?));
         config.transport_config(transport.into());
-        let socket = self.uplink.wrap_peer_socket(socket);
+        let batching = Arc::new(BatchingSocket::new(socket));
+        let flusher =
+            AbortOnDropHandle::new(self.scope.spawn_task(batching.clone().flush_batches()));
+        let socket = self.uplink.wrap_peer_socket(build_layered_socket(batching));
         let runtime = EndpointRuntime::new(self.scope.clone());
         let parity = Arc::new(self.build_parity_sender(socket, monitor));
-        let socket = build_layered_socket(parity.clone());
+        let socket =
+            pace_socket(build_layered_socket(parity.clone()), pacing_limit, PACING_INTERVAL);
         let endpoint_config = enlarge_receive_buffers(EndpointConfig::default());
         let endpoint =
             Endpoint::new_with_abstract_socket(endpoint_config, None, socket, runtime.clone())?;
         let server_name = qmix_client::tls::get_server_name();
         let connect = || endpoint.connect_with(config, address, &server_name.to_str());
-        Ok(OutgoingConnection { connection: runtime.start_connection(connect)?.await?, parity })
+        let connection = runtime.start_connection(connect)?.await?;
+        Ok(OutgoingConnection { connection, parity, _flusher: flusher })
     }
 
     fn build_parity_sender(

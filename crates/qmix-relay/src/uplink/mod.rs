@@ -18,11 +18,10 @@ use qmix_protocol::directory::capacity::compute_payload_rate;
 use quinn::AsyncUdpSocket;
 use tokio::sync::Notify;
 
-use crate::net::udp::build_layered_socket;
 use crate::runtime::byte_rate_limit::ByteRateLimit;
 use crate::runtime::scope::Scope;
 use downloads::DownloadQueue;
-use pacing::PacedSocket;
+pub use pacing::pace_socket;
 
 /// Unused capacity is kept for this long, which compensates for late timers.
 const BURST_DURATION: Duration = Duration::from_millis(10);
@@ -141,7 +140,7 @@ impl Uplink {
 
     /// Makes the connection on `socket` wait while those of all wrapped sockets fill the link.
     pub fn wrap_peer_socket(&self, socket: Arc<dyn AsyncUdpSocket>) -> Arc<dyn AsyncUdpSocket> {
-        build_layered_socket(Arc::new(PacedSocket { socket, limit: self.datagram_limit.clone() }))
+        pace_socket(socket, self.datagram_limit.clone(), Duration::ZERO)
     }
 
     /// Counts bytes that are sent without waiting.

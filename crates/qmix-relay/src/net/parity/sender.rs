@@ -16,7 +16,7 @@ use super::frame::{
     DATA_PREFIX_BYTES, FrameKind, Header, PARITY_PREFIX_BYTES, ParityPosition, TagKey, build_shard,
     count_shard_bytes,
 };
-use super::{LossMonitor, MAX_BLOCK_BYTES, MAX_DATA_COUNT, OVERHEAD_BYTES};
+use super::{LossMonitor, MAX_BLOCK_BYTES, MAX_DATA_COUNT};
 use crate::net::get_time;
 use crate::net::udp::SocketLayer;
 use crate::runtime::byte_rate_limit::ByteRateLimit;
@@ -54,6 +54,8 @@ struct State {
     next_sequence: u32,
     startup_bytes: usize,
     open_block: Option<Block>,
+    /// The latest transmission, whose memory the next one reuses.
+    frames: Vec<u8>,
 }
 
 pub struct ParitySender {
@@ -149,16 +151,20 @@ impl ParitySender {
     }
 
     /// Sends the datagrams of `transmit` in frames of `kind`, from `state.next_sequence` on.
-    fn send_frames(&self, state: &State, kind: FrameKind, transmit: &Transmit) -> io::Result<()> {
+    fn send_frames(
+        &self,
+        state: &mut State,
+        kind: FrameKind,
+        transmit: &Transmit,
+    ) -> io::Result<()> {
         let (key, datagrams) = (state.key.unwrap_or_default(), split_datagrams(transmit));
-        let byte_count = transmit.contents.len() + datagrams.len() * usize::from(OVERHEAD_BYTES);
-        let mut frames = Vec::with_capacity(byte_count);
+        state.frames.clear();
         for (index, datagram) in (0..).zip(datagrams) {
             let sequence = state.next_sequence.wrapping_add(index);
-            key.write_frame(Header { kind, sequence }, datagram, &mut frames);
+            key.write_frame(Header { kind, sequence }, datagram, &mut state.frames);
         }
         let segment_size = transmit.segment_size.map(|size| DATA_PREFIX_BYTES + size);
-        self.send_datagrams(&Transmit { contents: &frames, segment_size, ..*transmit })
+        self.send_datagrams(&Transmit { contents: &state.frames, segment_size, ..*transmit })
     }
 
     fn send_datagrams(&self, transmit: &Transmit) -> io::Result<()> {
@@ -204,7 +210,7 @@ impl SocketLayer for ParitySender {
         let (mut state, now) = (self.state.lock(), get_time());
         let datagram_bytes = transmit.segment_size.unwrap_or(transmit.contents.len());
         if transmit.segment_size.is_none() && datagram_bytes > self.monitor.get_mtu() {
-            return self.send_frames(&state, FrameKind::Probe(Default::default()), transmit);
+            return self.send_frames(&mut state, FrameKind::Probe(Default::default()), transmit);
         }
         if state.key.is_none() {
             return self.send_datagrams(transmit);
@@ -219,7 +225,7 @@ impl SocketLayer for ParitySender {
         let is_in_block = state.open_block.is_some()
             || (is_startup || self.monitor.needs_parity()) && self.budget.try_charge_bytes(0);
         let kind = if is_in_block { FrameKind::BlockData } else { FrameKind::Data };
-        self.send_frames(&state, kind, transmit)?;
+        self.send_frames(&mut state, kind, transmit)?;
         if is_in_block {
             self.extend_block(&mut state, now, transmit, is_startup);
         }

@@ -27,7 +27,9 @@ const MESSAGE_BYTES: usize = 250_000;
 
 pub struct Path {
     pub sender: Arc<OutgoingConnection>,
-    receiver: Connection,
+    pub receiver: Connection,
+    /// Toward the receiver, and toward the sender.
+    pub wires: [Arc<Wire>; 2],
     pub metrics: Arc<Metrics>,
 }
 
@@ -43,6 +45,7 @@ impl Path {
         let (scope, identity) = (Scope::create_root(), IdentitySecret::from_seed([1; 32]));
         let tls = TlsIdentity::new(&identity).unwrap();
         let (data, acknowledgements) = <(Arc<Wire>, Arc<Wire>)>::default();
+        let wires = [data.clone(), acknowledgements.clone()];
         let parity = Arc::<ParityReceiver>::default();
         let socket = MemorySocket { incoming: data.clone(), outgoing: acknowledgements.clone() };
         let socket = parity.clone().wrap_socket(Arc::new(socket));
@@ -56,14 +59,14 @@ impl Path {
             parity_limit: ByteRateLimit::new(INITIAL_RATE, Duration::from_secs(1)).into(),
         };
         let socket = Arc::new(MemorySocket { incoming: acknowledgements, outgoing: data });
-        let socket =
-            Emulator::new(settings).with_seed(rand::random()).wrap_socket(socket, Some("receiver"));
+        let socket = Emulator::new(settings).with_seed(1).wrap_socket(socket, Some("receiver"));
         let (sender, receiver) = tokio::join!(
             connector.connect(socket, tls.build_peer_client_config(tls.signing_key), ADDRESS),
             async { port.endpoint.accept().await.unwrap().await.unwrap() }
         );
-        let path = Self { sender: sender.unwrap().into(), receiver, metrics: connector.metrics };
-        path.receiver.set_receive_window((64u32 << 20).into());
+        let path =
+            Self { sender: sender.unwrap().into(), receiver, wires, metrics: connector.metrics };
+        path.receiver.set_receive_window((27u32 << 20).into());
         path.receiver.set_max_concurrent_uni_streams(2048u32.into());
         let (sender, receiver) = (path.sender.clone(), path.receiver.clone());
         tokio::spawn(async move { parity.repair_connection(&receiver, INITIAL_RATE).await });

@@ -21,7 +21,7 @@ async fn measure_bursts(settings: LinkSettings) -> (Duration, u64, u64) {
 /// At the connection's rate, 5 ms are already more than the 128 packet numbers that quinn accepts.
 #[tokio::test(start_paused = true)]
 async fn reordering_costs_only_its_own_delay() {
-    for delay_ms in [20, 300] {
+    for delay_ms in [5, 300] {
         let (ordered_duration, ..) = measure_bursts(build_settings(delay_ms)).await;
         for (reorder_percent, reorder_delay_ms) in [(10.0, 10), (100.0, 20), (1.0, 50)] {
             let settings =
