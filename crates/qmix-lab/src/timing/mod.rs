@@ -4,6 +4,7 @@
 //! what the time in between was spent on. After the run, [`path`] follows these steps backwards from
 //! each batch's certificate, and [`table`] summarizes the paths, the phases and the machines' load.
 
+mod cause;
 mod machines;
 mod markdown;
 pub mod path;

@@ -14,6 +14,9 @@ use qmix_protocol::{BatchNumber, Message};
 
 use super::trace::{MessageKey, Milestone};
 
+/// No object has so many shards. The junk of a flood has random indexes.
+const MAX_SHARD_INDEX: u32 = 1 << 16;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Topic {
     Agreement,
@@ -39,6 +42,7 @@ pub struct TracedMessage {
     pub key: MessageKey,
     /// Distinguishes the shards that share `key`.
     pub shard_index: u32,
+    pub is_request: bool,
 }
 
 impl Subject {
@@ -165,20 +169,32 @@ impl TracedMessage {
 
     fn from_transfer(message: &transfer::Message) -> Option<Self> {
         let (object, shard_index) = match *message {
-            transfer::Message::Shard { object, index, .. } => (object, index),
+            transfer::Message::Shard { object, index, .. } if index < MAX_SHARD_INDEX => {
+                (object, index)
+            }
             transfer::Message::Header { object, .. }
             | transfer::Message::Request { object, .. } => (object, 0),
             _ => return None,
         };
         let height = if let ObjectId::Block { height, .. } = object { height } else { 0 };
         let identity = (std::mem::discriminant(message), encode(&object));
-        Some(Self { shard_index, ..Self::new(Subject::from_object(object), height, identity) })
+        let is_request = matches!(message, transfer::Message::Request { .. });
+        Some(Self {
+            shard_index,
+            is_request,
+            ..Self::new(Subject::from_object(object), height, identity)
+        })
     }
 
     fn new(subject: Subject, height: u64, identity: impl Hash) -> Self {
         let mut hasher = DefaultHasher::new();
         identity.hash(&mut hasher);
         let sequence = subject.batch.unwrap_or(height as u32);
-        Self { subject, key: MessageKey { sequence, hash: hasher.finish() as u16 }, shard_index: 0 }
+        Self {
+            subject,
+            key: MessageKey { sequence, hash: hasher.finish() as u16 },
+            shard_index: 0,
+            is_request: false,
+        }
     }
 }

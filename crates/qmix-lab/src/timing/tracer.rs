@@ -15,6 +15,7 @@ use qmix_protocol::driver::{BlobReader, Event, Job, StateMachine};
 use qmix_protocol::{Action, BatchNumber, Input, Message, Peer, Time};
 use rustix::time::{ClockId, clock_gettime};
 
+use super::cause::{Cause, InputKind, RepeatCounter, select_cause};
 use super::scheduling::{Probe, ThreadStatistics, Timestamp};
 use super::topic::{Subject, Topic, TracedMessage};
 use super::trace::{
@@ -30,55 +31,8 @@ const MAX_FOLLOWING_POLL_COUNT: u8 = 3;
 const MAX_BATCH_DISTANCE: u32 = 32;
 /// A batch's first message often meets a full queue, so later ones must also measure the link.
 const MIN_PROBE_INTERVAL_SECONDS: f64 = 0.15;
-/// Bounds the memory for recognizing repeated messages, which has two generations.
-const MAX_GENERATION_MESSAGE_COUNT: usize = 1 << 15;
-
-/// An input, with the time that has passed in this member since the start of its chain.
-#[derive(Clone, Copy)]
-struct Cause {
-    subject: Subject,
-    origin: Origin,
-    breakdown: Breakdown,
-    /// The end of `breakdown`.
-    time: Timestamp,
-    is_repeat: bool,
-    poll_count: u8,
-}
-
-impl Cause {
-    fn new(subject: Subject, origin: Origin, time: Timestamp) -> Self {
-        let breakdown = Breakdown::default();
-        Self { subject, origin, breakdown, time, is_repeat: false, poll_count: 0 }
-    }
-
-    /// Books the time until `end` under `category`, except for the wait for a core: the process's
-    /// stalls, or `min_core_wait` seconds if that is more.
-    fn advance_to(&mut self, end: Timestamp, category: Category, min_core_wait: f64) {
-        let elapsed = end.seconds - self.time.seconds;
-        if elapsed > 0.0 {
-            let stalled = end.stalled_seconds - self.time.stalled_seconds;
-            let core_wait = stalled.max(min_core_wait).clamp(0.0, elapsed);
-            self.breakdown[Category::CoreWait] += core_wait;
-            self.breakdown[category] += elapsed - core_wait;
-            self.time = end;
-        }
-    }
-
-    /// Returns the chain's continuation in a job or write about `subject`.
-    fn continue_as(self, subject: Subject) -> Self {
-        Self { subject, is_repeat: false, poll_count: 0, ..self }
-    }
-}
-
-/// Returns the index of the likeliest cause of `effect`, and of the latest among equals.
-fn select_cause(causes: &[Cause], effect: Subject) -> Option<usize> {
-    let rank = |cause: &Cause| match cause.subject.rank_as_cause(effect) {
-        rank if cause.is_repeat => rank.min(1),
-        rank => rank,
-    };
-    let ranks = causes.iter().map(rank).zip(0..);
-    ranks.filter(|&(rank, _)| rank > 0).max().map(|(_, index)| index)
-}
+/// Further repetitions of a message are not recorded, since a flood consists of them.
+const MAX_REPEAT_COUNT: u8 = 2;
 
 /// A [`Step`] whose messages the driver has not released yet.
 struct PendingStep {
@@ -226,8 +180,8 @@ struct TracedMember {
     /// The latest input about each subject, from which a timer is taken to run.
     latest_causes: BTreeMap<Subject, Cause>,
     pending_writes: VecDeque<Cause>,
-    /// How often each message has arrived: the current generation and the previous one.
-    arrival_counts: [HashMap<(Peer, MessageKey, u32), u8>; 2],
+    arrivals: RepeatCounter,
+    departures: RepeatCounter,
     /// The time from which each peer's next control message is a probe.
     probe_times: BTreeMap<Peer, f64>,
 }
@@ -245,7 +199,8 @@ impl TracedMember {
             causes: Vec::new(),
             latest_causes: BTreeMap::new(),
             pending_writes: VecDeque::new(),
-            arrival_counts: Default::default(),
+            arrivals: RepeatCounter::default(),
+            departures: RepeatCounter::default(),
             probe_times: BTreeMap::new(),
         }
     }
@@ -276,20 +231,9 @@ impl TracedMember {
         *self.round.insert(Round { start, start_cpu_seconds, wake_delay })
     }
 
-    /// Returns the number of earlier arrivals of `message` from `from`.
-    fn count_arrival(&mut self, from: Peer, message: &TracedMessage) -> u8 {
-        let [current, previous] = &mut self.arrival_counts;
-        if current.len() >= MAX_GENERATION_MESSAGE_COUNT {
-            *previous = std::mem::take(current);
-        }
-        let key = (from, message.key, message.shard_index);
-        let count = current.entry(key).or_insert_with(|| previous.remove(&key).unwrap_or(0));
-        std::mem::replace(count, count.saturating_add(1))
-    }
-
     fn trace_message(&mut self, from: Peer, message: &Message, round: Round) -> Option<Cause> {
         let traced = TracedMessage::from_message(message)?;
-        let (subject, repeat_count) = (traced.subject, self.count_arrival(from, &traced));
+        let (subject, repeat_count) = (traced.subject, self.arrivals.count_repeats(from, &traced));
         let reception = Reception { from, key: traced.key, repeat_count };
         // Batch 0 precedes the recording, so its first send may be missing.
         if subject.batch > Some(0)
@@ -301,8 +245,14 @@ impl TracedMember {
             trace.probes.push((trace.to_offset_ms(get_monotonic_seconds()), reception));
         }
         let breakdown = Breakdown::from_parts(&[(Category::CoreWait, round.wake_delay)]);
-        let cause = Cause::new(subject, Origin::Message(reception), round.start);
-        Some(Cause { breakdown, is_repeat: repeat_count > 0, ..cause })
+        let origin = if repeat_count <= MAX_REPEAT_COUNT {
+            Origin::Message(reception)
+        } else {
+            Origin::Unknown
+        };
+        let is_redundant = repeat_count > 0 || traced.is_request;
+        let kind = if is_redundant { InputKind::RepeatOrRequest } else { InputKind::Message };
+        Some(Cause { breakdown, kind, ..Cause::new(subject, origin, round.start) })
     }
 
     fn finish_write(&mut self, subject: Subject, round: Round) -> Option<Cause> {
@@ -368,7 +318,10 @@ impl TracedMember {
         for action in actions {
             let (message, milestone) = match &action {
                 Action::Send { to, message } => {
-                    (TracedMessage::from_message(message).map(|traced| (*to, traced)), None)
+                    let traced = TracedMessage::from_message(message).filter(|item| {
+                        self.departures.count_repeats(*to, item) <= MAX_REPEAT_COUNT
+                    });
+                    (traced.map(|traced| (*to, traced)), None)
                 }
                 Action::Emit(event) => (None, Milestone::from_event(event)),
                 _ => (None, None),
@@ -429,10 +382,10 @@ impl StateMachine for TracedMember {
         if let Some(cause) = self.trace_input(&input, round)
             && self.is_plausible(cause.subject)
         {
-            let get_key = |cause: &Cause| (cause.subject, cause.is_repeat);
+            let get_key = |cause: &Cause| (cause.subject, cause.kind);
             self.causes.retain(|other| get_key(other) != get_key(&cause));
             self.causes.push(cause);
-            if !cause.is_repeat && cause.subject.topic != Topic::Timeout {
+            if cause.kind != InputKind::RepeatOrRequest && cause.subject.topic != Topic::Timeout {
                 self.latest_causes.insert(cause.subject, cause);
             }
         }
