@@ -86,6 +86,7 @@ pub struct Measurements {
     /// Repeated packets that got a receipt.
     pub resubmission_count: u64,
     pub junk: JunkCounts,
+    pub pages: PageTotals,
     /// Alarms of honest members, with the number of times that each was raised.
     pub alarms: BTreeMap<String, u64>,
     /// The maximum over all relays, at regular intervals.
@@ -124,6 +125,16 @@ pub struct Downloads {
     pub max_newsroom_bytes_per_day: u64,
     /// By cascade, and indexed by the exit member that sent them.
     pub member_bytes: BTreeMap<u32, Vec<u64>>,
+}
+
+/// What the scenario's `open_pages` did.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct PageTotals {
+    pub opened_count: u64,
+    /// Cover packets that got a receipt before their page closed.
+    pub saved_cover_count: u64,
+    /// They are not in `connections_per_tip`.
+    pub connection_count: u64,
 }
 
 /// The posts of an outsider flood.
@@ -337,6 +348,18 @@ impl fmt::Display for Report {
             writeln!(
                 formatter,
                 "junk: {planned} planned, {answered} answered, {saved} saved, {hash_count} hashes"
+            )?;
+        }
+        if let PageTotals {
+            opened_count: opened_count @ 1..,
+            saved_cover_count,
+            connection_count,
+        } = self.measurements.pages
+        {
+            writeln!(
+                formatter,
+                "pages: {opened_count} opened, {saved_cover_count} cover packets saved, \
+                 {connection_count} connections"
             )?;
         }
         writeln!(formatter, "receipt: {}", self.receipt_seconds)?;

@@ -31,6 +31,17 @@ fn format_link(group: &str, members: &str, mbit: u32) -> String {
 }
 
 #[test]
+fn open_pages_follow_their_points_and_spread_over_the_machines() {
+    let scenario = parse_scenario(
+        "traffic = { rate = [[0, 1]], open_pages = [[10, 100], [20, 300], [20, 7]] }",
+    );
+    let counts = [0.0, 10.0, 15.0, 20.0, 99.0].map(|time| scenario.traffic.count_open_pages(time));
+    assert_eq!(counts, [100, 100, 200, 7, 7]);
+    let clients = Placement::place_locally(&scenario, Some(9000), 3).unwrap().clients;
+    assert_eq!([0, 1, 2, 3].map(|machine| clients.count_local_pages(machine, 7)), [0, 3, 2, 2]);
+}
+
+#[test]
 fn last_link_entry_of_a_member_applies() {
     let links = [format_link("'all'", "[0, 1]", 200), format_link("1", "[0]", 50)].concat();
     let Scenario { network, topology, .. } =
@@ -50,6 +61,12 @@ fn invalid_scenario_names_the_value() {
         ("traffic.rate = [[5, 1], [2, 1]]".to_owned(), "ascending"),
         (format!("{rate}traffic.tip_bytes = [1, 2049]"), "[1, 2049]"),
         (format!("{rate}traffic.mailbox = 3"), "unknown field `mailbox`"),
+        (format!("{rate}traffic.open_pages = [[0, -1]]"), "open_pages [[0.0, -1.0]]"),
+        (format!("{rate}{}", format_fault(1, "[0]", "slow_disk")), "needs sync_ms"),
+        (
+            format!("{rate}{}cpu_percent = 0", format_fault(1, "[0]", "slow_processor")),
+            "cpu_percent 0",
+        ),
         (format!("{rate}network.mtu = 576"), "mtu 576"),
         (format!("{rate}network.loss_percent = 100"), "loss_percent 100"),
         (format!("{rate}network.reorder_percent = 101"), "reorder_percent 101"),

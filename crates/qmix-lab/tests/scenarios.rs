@@ -119,6 +119,21 @@ fn time_table_shows_injected_waits() {
 }
 
 #[test]
+fn open_pages_send_cover_at_the_network_interval() {
+    const SCENARIO: &str = "name = 'pages'\nseed = 8\nduration_seconds = 6\n\
+        topology = { groups_per_cascade = 1, group_size = 4 }\n\
+        traffic = { rate = [[0, 2]], open_pages = [[0, 20]], mailboxes = 2, timeout_seconds = 60 }\n\
+        parameters = { min_batch_size = 20, max_batch_wait_ms = 1000, page_interval_ms = 1000 }\n";
+    let (_cores, directory) = (reserve_cores(), TempDir::new().unwrap());
+    fs::write(directory.path().join("scenario.toml"), SCENARIO).unwrap();
+    let report = read_report(&mut create_command("run", "scenario.toml".as_ref(), &directory), 0);
+    let pages = &report["pages"];
+    assert_eq!(pages["opened_count"], 20);
+    // A slot comes at least 0.9 s after the previous one.
+    assert!((1..=20 * 8).contains(&pages["saved_cover_count"].as_u64().unwrap()), "{pages}");
+}
+
+#[test]
 fn members_recover_from_every_kind_of_disk() {
     run_scenario("quick/restarts.toml");
 }

@@ -49,6 +49,16 @@ pub(crate) struct Network {
 }
 
 impl Network {
+    fn new(
+        view: Arc<DirectoryView>,
+        cached_directory: Option<Arc<Directory>>,
+        mirror: Mirror,
+    ) -> Self {
+        let (clock, congestion, has_overload, overload_claim) = Default::default();
+        let view = view.into();
+        Self { mirror, clock, congestion, view, cached_directory, has_overload, overload_claim }
+    }
+
     pub fn record_overload(&self) {
         self.has_overload.store(true, Ordering::Relaxed);
     }
@@ -79,17 +89,7 @@ impl SourceCore {
         mirror: Mirror,
         has_proxy: bool,
     ) -> Self {
-        let (clock, congestion, has_overload, overload_claim) = Default::default();
-        let view = DirectoryView::new(directory).into();
-        let network = Network {
-            mirror,
-            clock,
-            congestion,
-            view,
-            cached_directory,
-            has_overload,
-            overload_claim,
-        };
+        let network = Network::new(DirectoryView::new(directory), cached_directory, mirror);
         Self {
             timing: if has_proxy { Timing::PROXIED } else { Timing::DIRECT },
             stamp_hash_count: DEFAULT_HASH_COUNT,
@@ -106,6 +106,14 @@ impl SourceCore {
     pub fn clone_as_new_process(&self) -> Self {
         let (has_posted, search_time) = Default::default();
         Self { has_posted, search_time, ..self.clone() }
+    }
+
+    /// Like [`Self::clone_as_new_process`], but the clone has also seen no vote, congestion or
+    /// overload, and has a local mirror. This is for load generators.
+    pub fn clone_as_new_page(&self) -> Self {
+        let view = self.network.get_view().clone_without_history();
+        let network = Network::new(view, None, Mirror::default()).into();
+        Self { network, ..self.clone_as_new_process() }
     }
 
     pub fn get_directory(&self) -> Arc<Directory> {

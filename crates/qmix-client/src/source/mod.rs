@@ -31,6 +31,7 @@
 //! ```
 
 mod attempt;
+mod cover;
 mod driver;
 mod outbox;
 mod outbox_entry;
@@ -48,6 +49,7 @@ use qmix_source_core::{EntryUse, EpochEvidence, OpenError, OpenOptions, SourceCo
 use tokio::time::sleep;
 
 pub use attempt::SendAttempt;
+pub use cover::PageCounts;
 pub use driver::get_unix_minute;
 pub use outbox::{ClaimedEntry, ForeignEntry, Outbox, OutboxScan, TipClaim, UnclaimedTip};
 pub use qmix_source_core::{

@@ -1,4 +1,4 @@
-//! The open-loop load of one machine: tips, resubmissions, invalid packets and outsiders.
+//! The open-loop load of one machine: tips, resubmissions, invalid packets, pages and outsiders.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -17,6 +17,7 @@ use tokio::time::sleep;
 
 use super::outcomes::Outcomes;
 use super::outsiders::run_outsiders;
+use super::pages::run_pages;
 use super::progress::Counts;
 use crate::scenario::FaultKind;
 use crate::workload::PlannedTip;
@@ -75,7 +76,9 @@ impl Load {
         if let Some(outsiders) = agent.scenario.outsiders {
             flood.spawn(run_outsiders(agent, self.source.clone(), outsiders));
         }
-        self.send_tips().await;
+        let pages = tokio::spawn(run_pages(self.outcomes.agent.clone(), self.source.clone()));
+        self.clone().send_tips().await;
+        self.check_task(pages.await);
         flood.shutdown().await;
     }
 

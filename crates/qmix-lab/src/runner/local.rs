@@ -22,7 +22,7 @@ use super::merge::merge_histories;
 use crate::report::Report;
 use crate::scenario::Scenario;
 
-/// The tips per second, and the mailboxes times the cascades, for which one client process is started.
+/// The packets per second, and the mailboxes times the cascades, for which one client process is started.
 const LOAD_PER_PROCESS: f64 = 1000.0;
 const MIN_CORES_PER_PROCESS: usize = 4;
 const START_DELAY_SECONDS: f64 = 0.3;
@@ -54,6 +54,8 @@ pub fn run_scenario(
     let traffic = &scenario.traffic;
     let subscription_count = f64::from(traffic.mailboxes) * f64::from(scenario.topology.cascades);
     let load = traffic.rate.iter().map(|point| point[1]).fold(subscription_count, f64::max);
+    let page_count = traffic.open_pages.iter().map(|point| point[1]).fold(0.0, f64::max);
+    let load = load + page_count * 1e3 / f64::from(scenario.parameters.page_interval_ms);
     let process_count = ((load / LOAD_PER_PROCESS).ceil() as usize)
         .min(get_core_count().div_ceil(MIN_CORES_PER_PROCESS));
     let placement = Placement::place_locally(scenario, None, process_count)?;

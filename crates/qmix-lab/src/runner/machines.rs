@@ -219,6 +219,13 @@ impl ClientAssignment {
         machines[number % machines.len()]
     }
 
+    /// Returns how many of `total_count` pages, which go to the source machines in turn, are on `machine`.
+    pub fn count_local_pages(&self, machine: usize, total_count: usize) -> usize {
+        let machines = self.source_machines.as_ref().unwrap_or(&self.newsroom_machines);
+        let index = machines.iter().position(|&item| item == machine);
+        index.map_or(0, |index| total_count.saturating_sub(index).div_ceil(machines.len()))
+    }
+
     pub fn get_newsroom_machine(&self, mailbox: u32) -> usize {
         let number = (mailbox / self.mailboxes_per_follower) as usize;
         self.newsroom_machines[number % self.newsroom_machines.len()]

@@ -345,6 +345,11 @@ pub(crate) fn collect_measurements<'a>(
                 result.invalid_packet_count += invalid_packet_count;
                 result.resubmission_count += resubmission_count;
             }
+            Record::Pages(totals) => {
+                result.pages.opened_count += totals.opened_count;
+                result.pages.saved_cover_count += totals.saved_cover_count;
+                result.pages.connection_count += totals.connection_count;
+            }
             Record::Junk(counts) => {
                 result.junk.planned += counts.planned;
                 result.junk.answered += counts.answered;

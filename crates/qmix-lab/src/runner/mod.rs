@@ -18,6 +18,7 @@ pub mod merge;
 mod monitor;
 mod outcomes;
 mod outsiders;
+mod pages;
 mod progress;
 pub mod record;
 pub mod relay;

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::machines::{ClientAssignment, Placement};
 use super::table::Table;
-use crate::report::{DelayModel, JunkCounts, MachineRow, ResourceRow};
+use crate::report::{DelayModel, JunkCounts, MachineRow, PageTotals, ResourceRow};
 use crate::scenario::Scenario;
 use crate::timing::trace::Trace;
 
@@ -135,6 +135,7 @@ pub enum Record {
         relay: RelayId,
         delays_ms: BTreeMap<String, u32>,
     },
+    Pages(PageTotals),
 }
 
 /// `part` counts the restarts of the machine's agent.

@@ -100,6 +100,9 @@ pub struct Traffic {
     pub tip_bytes: [usize; 2],
     /// Points of (second, tips per second), linear in between. The last rate holds.
     pub rate: Vec<[f64; 2]>,
+    /// Points of (second, number of open source pages), like `rate`. Each page sends cover at the
+    /// network's interval until the load ends.
+    pub open_pages: Vec<[f64; 2]>,
     /// Malformed packets that are posted in addition, per 100 tips.
     pub invalid_percent: f64,
     /// Tips whose packet is posted again after its receipt.
@@ -132,6 +135,7 @@ impl Default for Traffic {
             mailbox_zipf: 0.0,
             tip_bytes: [1, MAX_TIP_BYTES],
             rate: Vec::new(),
+            open_pages: Vec::new(),
             invalid_percent: 0.0,
             resubmit_percent: 0.0,
             offline_mailbox_percent: 0.0,
@@ -144,6 +148,19 @@ impl Default for Traffic {
 }
 
 impl Traffic {
+    /// The first point also holds before its time.
+    pub fn count_open_pages(&self, seconds: f64) -> usize {
+        let (earlier, later) =
+            self.open_pages.split_at(self.open_pages.partition_point(|point| point[0] <= seconds));
+        let count = match (earlier.last(), later.first()) {
+            (Some(start), Some(end)) => {
+                start[1] + (end[1] - start[1]) * (seconds - start[0]) / (end[0] - start[0])
+            }
+            (start, end) => start.or(end).map_or(0.0, |point| point[1]),
+        };
+        count.round() as usize
+    }
+
     /// Offline mailboxes are spread evenly over the popularity ranks.
     pub fn is_mailbox_offline(&self, mailbox: u32) -> bool {
         let count_below =
@@ -291,13 +308,14 @@ impl Scenario {
         ] {
             ensure!((0.0..=limit).contains(&value), "{name} {value} must be within 0 to {limit}");
         }
-        ensure!(
-            !traffic.rate.is_empty()
-                && traffic.rate.is_sorted_by_key(|point| point[0])
-                && traffic.rate.as_flattened().iter().all(|value| (0.0..=1e7).contains(value)),
-            "rate {:?} must have at least 1 point, ascending seconds and values within 0 to 1e7",
-            traffic.rate
-        );
+        ensure!(!traffic.rate.is_empty(), "rate [] must have at least 1 point");
+        for (name, points) in [("rate", &traffic.rate), ("open_pages", &traffic.open_pages)] {
+            ensure!(
+                points.is_sorted_by_key(|point| point[0])
+                    && points.as_flattened().iter().all(|value| (0.0..=1e7).contains(value)),
+                "{name} {points:?} must have ascending seconds and values within 0 to 1e7"
+            );
+        }
         for (index, fault) in self.faults.iter().enumerate() {
             fault.validate(self).with_context(|| format!("faults[{index}] is invalid"))?;
         }

@@ -30,9 +30,9 @@ impl Network {
 pub(crate) struct DirectoryView {
     pub directory: Arc<Directory>,
     /// A linear search would take a time that depends on the recipient.
-    mailbox_indexes: HashMap<String, usize>,
+    mailbox_indexes: Arc<HashMap<String, usize>>,
     /// The index of the key that each mailbox has replaced, if any.
-    predecessor_indexes: Vec<Option<usize>>,
+    predecessor_indexes: Arc<[Option<usize>]>,
     /// Built on first use, in the directory's order.
     cascades: Vec<OnceLock<Option<Arc<CascadeView>>>>,
 }
@@ -44,7 +44,30 @@ impl DirectoryView {
         let predecessor_indexes =
             names.zip(0..).map(|(name, index)| mailbox_indexes.insert(name, index)).collect();
         let cascades = vec![OnceLock::new(); directory.cascades.len()];
+        let mailbox_indexes = mailbox_indexes.into();
         Arc::new(Self { directory, mailbox_indexes, predecessor_indexes, cascades })
+    }
+
+    /// The result shares the indexes and the verified certificates with `self`.
+    pub fn clone_without_history(&self) -> Arc<Self> {
+        let clone_cascade = |view: &Arc<CascadeView>| {
+            Arc::new(CascadeView {
+                entry_members: view.entry_members.clone(),
+                committees: view.committees.clone(),
+                cache: view.cache.clone(),
+                history: CascadeHistory::default(),
+                ..**view
+            })
+        };
+        let cascades = self.directory.cascades.iter();
+        Arc::new(Self {
+            directory: self.directory.clone(),
+            mailbox_indexes: self.mailbox_indexes.clone(),
+            predecessor_indexes: self.predecessor_indexes.clone(),
+            cascades: cascades
+                .map(|item| self.get_cascade(item.id).map(clone_cascade).into())
+                .collect(),
+        })
     }
 
     pub fn find_mailbox(&self, name: &str) -> Result<&Mailbox, InputError> {
@@ -105,7 +128,7 @@ impl DirectoryView {
                 entry_members: cascade.groups.first()?.iter().cloned().map(Arc::new).collect(),
                 committees: cascade.build_committees(self.directory.network).ok()?,
                 retained_epoch_count: cascade.parameters.retained_epoch_count,
-                cache: VerificationCache::default(),
+                cache: Arc::default(),
                 history: CascadeHistory::default(),
                 departed_members: None,
             }))
@@ -150,7 +173,7 @@ impl DirectoryView {
             entry_members,
             committees: vec![committee],
             retained_epoch_count: 0,
-            cache: VerificationCache::default(),
+            cache: Arc::default(),
             history: CascadeHistory::default(),
             departed_members: Some(departed_members),
         })
@@ -162,7 +185,7 @@ pub(crate) struct CascadeView {
     pub entry_members: Vec<Arc<RelayDescriptor>>,
     pub committees: Vec<Arc<Committee>>,
     pub retained_epoch_count: u32,
-    pub cache: VerificationCache,
+    pub cache: Arc<VerificationCache>,
     pub history: CascadeHistory,
     /// For a removed cascade, the entry members that serve no other one, and so have no address.
     pub departed_members: Option<MemberSet>,

@@ -17,7 +17,7 @@ pub struct Job<E> {
     pub(super) mailbox: Option<String>,
     pub entry: E,
     pub(super) entry_name: EntryName,
-    keeps_text: bool,
+    storage: EntryStorage,
     pub(super) submission: Submission,
     /// The user has chosen to send the tip's remaining packets despite a [`crate::TracingRisk`].
     pub(super) accepts_tracing_risk: bool,
@@ -37,7 +37,7 @@ impl<E> Job<E> {
             mailbox: submission.tip.as_ref().map(|tip| tip.mailbox.clone()),
             entry,
             entry_name,
-            keeps_text,
+            storage: EntryStorage::for_entry(keeps_text),
             submission,
             accepts_tracing_risk: false,
         }
@@ -54,6 +54,14 @@ impl<E> Job<E> {
     }
 }
 
+impl Job<()> {
+    /// Returns cover whose task needs no outbox, for load generators.
+    pub fn new_unstored_cover(entry_name: EntryName) -> Self {
+        let job = Self::new((), entry_name, false, Submission::new_cover());
+        Self { storage: EntryStorage::None, ..job }
+    }
+}
+
 impl<E: Send + 'static> SchedulerCore<E> {
     /// Returns the task for a [`crate::SchedulerAction::SendPacket`].
     pub fn start_job(
@@ -65,7 +73,7 @@ impl<E: Send + 'static> SchedulerCore<E> {
         let is_holdable = job.submission.kind == ContentKind::Tip && job.is_held_by_risk();
         job.submission.hold_mode = is_holdable.then_some(self.cover_mode);
         job.submission.preferred_cascade = preferred_cascade;
-        self.source.start_task(rng, EntryStorage::for_entry(job.keeps_text), async |session| {
+        self.source.start_task(rng, job.storage, async |session| {
             let error = session.run_attempt(&mut job.submission).await;
             JobOutcome { job, error }
         })
@@ -89,7 +97,9 @@ impl Session {
             if has_failed {
                 submission.erase_tip();
             }
-            if let Err(error) = self.store_entry(EntryRole::Main, submission).await {
+            if self.storage != EntryStorage::None
+                && let Err(error) = self.store_entry(EntryRole::Main, submission).await
+            {
                 tracing::warn!("{error}");
             }
         }

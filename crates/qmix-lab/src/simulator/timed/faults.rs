@@ -43,6 +43,10 @@ impl<'a> Faults<'a> {
                 .all(|fault| !matches!(fault.kind, FaultKind::SlowProcessor | FaultKind::SlowDisk)),
             "the kinds slow_processor and slow_disk need real relays; use `qmix-lab run`"
         );
+        ensure!(
+            scenario.traffic.open_pages.is_empty(),
+            "open_pages needs real clients; use `qmix-lab run`"
+        );
         Ok(Self { scenario, plan: FaultPlan::new(scenario, true), active: BTreeMap::new() })
     }
 
