@@ -21,6 +21,8 @@ use crate::x25519::Backend;
 const INTEGER_BASE: f64 = (1_u64 << 52) as f64;
 /// The last bit of a sum of this and a limb product has the weight 2^51.
 const HIGH_BASE: f64 = (1_u128 << 103) as f64;
+/// The same for a product of either sign.
+const SIGNED_HIGH_BASE: f64 = 1.5 * HIGH_BASE;
 /// The last bit of a sum of this and a remainder of either sign has the weight 1.
 const LOW_BASE: f64 = 1.5 * INTEGER_BASE;
 
@@ -85,6 +87,11 @@ impl Avx2 {
     #[inline(always)]
     fn to_doubles(self) -> __m256d {
         with_avx2!(_mm256_castsi256_pd(self.0))
+    }
+
+    #[inline(always)]
+    fn add_doubles(self, other: Self) -> Self {
+        Self(with_avx2!(_mm256_castpd_si256(_mm256_add_pd(self.to_doubles(), other.to_doubles()))))
     }
 
     #[inline(always)]
@@ -241,6 +248,8 @@ impl Vector for Avx2 {
 }
 
 impl FieldVector for Avx2 {
+    const IS_CARRY_SEQUENTIAL: bool = true;
+
     #[inline(always)]
     fn pack_limbs(limbs: &Limbs<Self>) -> Limbs<Self> {
         let (mut limbs, base) = (*limbs, Self::broadcast_double(INTEGER_BASE));
@@ -264,7 +273,7 @@ impl FieldVector for Avx2 {
         self.add(carry.multiply_halves(Self::broadcast(19)))
     }
 
-    // Inlined products make a run of layers about 3% slower. The attribute has no effect on a
+    // Inlined products make a run of layers 25% slower on Zen 3. The attribute has no effect on a
     // function with target features, so it is on these callers.
     #[inline(never)]
     fn multiply_limbs(left: &Limbs<Self>, right: &Limbs<Self>) -> Limbs<Self> {
@@ -280,17 +289,38 @@ impl FieldVector for Avx2 {
     fn multiply_small(limbs: &Limbs<Self>, factor: u32) -> Limbs<Self> {
         let mut columns = Columns::new();
         for limb in 0..LIMB_COUNT {
-            columns.add_product(limb, limbs[limb], Self::broadcast_double(factor.into()));
+            columns.add_product(
+                limb,
+                limbs[limb],
+                Self::broadcast_double(factor.into()),
+                HIGH_BASE,
+            );
         }
         columns.fold()
     }
 }
 
+/// Takes 15 limb products instead of 25 (Scott, 2015), since
+/// a_i b_j + a_j b_i = (a_i - a_j) (b_j - b_i) + a_i b_i + a_j b_j.
 #[target_feature(enable = "avx2,fma")]
 fn multiply_doubles(left: &Limbs<Avx2>, right: &Limbs<Avx2>) -> Limbs<Avx2> {
-    let mut columns = Columns::new();
+    let mut diagonal = Columns::new();
+    for_each_limb!(i, { diagonal.add_product(i, left[i], right[i], HIGH_BASE) });
+    // Each diagonal term belongs to five consecutive columns.
+    let (mut columns, mut prefix, mut suffix) = (Columns::new(), Column::new(), Column::new());
     for_each_limb!(i, {
-        for_each_limb!(j, { columns.add_product(i + j, left[i], right[j]) });
+        prefix = prefix.add(diagonal.0[i]);
+        suffix = suffix.add(diagonal.0[LIMB_COUNT - i]);
+        (columns.0[i], columns.0[2 * LIMB_COUNT - 1 - i]) = (prefix, suffix);
+    });
+    for_each_limb!(i, {
+        for_each_limb!(j, {
+            if j < i {
+                let left_difference = left[i].subtract_doubles(left[j]);
+                let right_difference = right[j].subtract_doubles(right[i]);
+                columns.add_product(i + j, left_difference, right_difference, SIGNED_HIGH_BASE);
+            }
+        });
     });
     columns.fold()
 }
@@ -299,66 +329,70 @@ fn multiply_doubles(left: &Limbs<Avx2>, right: &Limbs<Avx2>) -> Limbs<Avx2> {
 fn square_doubles(limbs: &Limbs<Avx2>) -> Limbs<Avx2> {
     let mut columns = Columns::new();
     for_each_limb!(i, {
+        let doubled = limbs[i].add_doubles(limbs[i]);
         for_each_limb!(j, {
             if j < i {
-                columns.add_product(i + j, limbs[i], limbs[j]);
+                columns.add_product(i + j, doubled, limbs[j], HIGH_BASE);
             }
         });
+        columns.add_product(2 * i, limbs[i], limbs[i], HIGH_BASE);
     });
-    columns.double();
-    for_each_limb!(i, { columns.add_product(2 * i, limbs[i], limbs[i]) });
     columns.fold()
 }
 
-/// The wrapping sums of the halves of limb products. Column i has the weight 2^(51 i).
-struct Columns {
-    sums: [Avx2; 2 * LIMB_COUNT],
-    /// By how much the bases in the terms have raised each sum. These are compile-time constants.
-    offsets: [u64; 2 * LIMB_COUNT],
+/// A wrapping sum of halves of limb products.
+#[derive(Clone, Copy)]
+struct Column {
+    sum: Avx2,
+    /// By how much the bases in the terms have raised the sum. This is a compile-time constant.
+    offset: u64,
 }
+
+impl Column {
+    #[inline(always)]
+    fn new() -> Self {
+        Self { sum: Avx2::broadcast(0), offset: 0 }
+    }
+
+    #[inline(always)]
+    fn add(self, other: Self) -> Self {
+        Self { sum: self.sum.add(other.sum), offset: self.offset.wrapping_add(other.offset) }
+    }
+}
+
+/// Column i has the weight 2^(51 i).
+struct Columns([Column; 2 * LIMB_COUNT]);
 
 impl Columns {
     #[inline(always)]
     fn new() -> Self {
-        Self { sums: [Avx2::broadcast(0); 2 * LIMB_COUNT], offsets: [0; 2 * LIMB_COUNT] }
+        Self([Column::new(); 2 * LIMB_COUNT])
     }
 
-    /// The product must be below 2^103. Its high half is rounded, so the low half is within ±2^50.
+    /// The sum of the product and `high_base` must be from 2^103 to 2^104, both included. The high
+    /// half is rounded, so the low half is within ±2^50.
     #[inline(always)]
-    fn add_product(&mut self, column: usize, left: Avx2, right: Avx2) {
-        let high = Avx2::broadcast_double(HIGH_BASE).add_double_product(left, right);
-        let correction = Avx2::broadcast_double(HIGH_BASE + LOW_BASE).subtract_doubles(high);
-        self.add_term(column, correction.add_double_product(left, right), LOW_BASE);
-        self.add_term(column + 1, high, HIGH_BASE);
+    fn add_product(&mut self, index: usize, left: Avx2, right: Avx2, high_base: f64) {
+        let high = Avx2::broadcast_double(high_base).add_double_product(left, right);
+        let correction = Avx2::broadcast_double(high_base + LOW_BASE).subtract_doubles(high);
+        let low = correction.add_double_product(left, right);
+        self.0[index] = self.0[index].add(Column { sum: low, offset: LOW_BASE.to_bits() });
+        self.0[index + 1] =
+            self.0[index + 1].add(Column { sum: high, offset: high_base.to_bits() });
     }
 
-    #[inline(always)]
-    fn add_term(&mut self, column: usize, term: Avx2, base: f64) {
-        self.sums[column] = self.sums[column].add(term);
-        self.offsets[column] = self.offsets[column].wrapping_add(base.to_bits());
-    }
-
-    #[inline(always)]
-    fn double(&mut self) {
-        for column in 0..2 * LIMB_COUNT {
-            self.sums[column] = self.sums[column].add(self.sums[column]);
-            self.offsets[column] = self.offsets[column].wrapping_mul(2);
-        }
-    }
-
-    /// Applies 2^255 = 19 to the upper five columns. A limb is then between -39 * 2^51 and
-    /// 134 * 2^51, so adding 64p makes it positive and leaves it below 2^59.
+    /// Applies 2^255 = 19 to the upper five columns. A limb is then between -58 * 2^51 and
+    /// 153 * 2^51, so adding 64p makes it positive and leaves it below 2^59.
     #[inline(always)]
     fn fold(&self) -> Limbs<Avx2> {
-        let mut limbs = [self.sums[0]; LIMB_COUNT];
+        let mut limbs = [self.0[0].sum; LIMB_COUNT];
         for_each_limb!(limb, {
-            let upper = self.sums[limb + LIMB_COUNT];
+            let (lower, Column { sum: upper, offset }) = (self.0[limb], self.0[limb + LIMB_COUNT]);
             let doubled = upper.hide().add(upper);
             let folded = doubled.add(upper.shift_left(4)).hide().add(upper);
-            let offset =
-                self.offsets[limb + LIMB_COUNT].wrapping_mul(19).wrapping_add(self.offsets[limb]);
+            let offset = offset.wrapping_mul(19).wrapping_add(lower.offset);
             let bias = multiply_prime(64)[limb].wrapping_sub(offset);
-            limbs[limb] = self.sums[limb].add(folded).add(Avx2::broadcast(bias));
+            limbs[limb] = lower.sum.add(folded).add(Avx2::broadcast(bias));
         });
         limbs
     }
@@ -385,13 +419,17 @@ mod tests {
         if detect_backend().is_none() {
             return;
         }
-        let values = [0, 1, 1 << 50, (1 << 50) + 1, (1 << LIMB_BITS) + (1 << 18) - 1];
+        let values = [0, 1, 1 << 50, (1 << 50) + 1, 1 << LIMB_BITS];
         let build_limbs =
             |index: usize| std::array::from_fn(|limb| values[index / 5_usize.pow(limb as u32) % 5]);
         for left in (0..5_usize.pow(5)).map(build_limbs) {
             let factor = Reduced::<Avx2>::from_limbs(left);
             assert_eq!(factor.square().reduce().encode()[0], multiply_reference(left, left));
-            for right in values.map(|value| [value; LIMB_COUNT]) {
+            // Every pattern of the lowest and highest limb gives the extreme differences.
+            let build_extremes =
+                |bits: u64| std::array::from_fn(|limb| (bits >> limb & 1) << LIMB_BITS);
+            let uniform = values.map(|value| [value; LIMB_COUNT]);
+            for right in (0..32).map(build_extremes).chain(uniform).chain([left]) {
                 let other = Reduced::from_limbs(right);
                 assert_eq!(
                     factor.multiply(&other).reduce().encode()[0],
@@ -399,6 +437,23 @@ mod tests {
                 );
                 for limb in Avx2::multiply_limbs(&factor.0, &other.0) {
                     assert!(limb.to_lanes()[0] < 1 << 59, "{left:x?} times {right:x?}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn reduced_limbs_are_at_most_the_radix() {
+        if detect_backend().is_none() {
+            return;
+        }
+        let values = [0, (1 << LIMB_BITS) - 1, (1 << 52) - 1];
+        for index in 0..3_usize.pow(5) {
+            let limbs = std::array::from_fn(|limb| values[index / 3_usize.pow(limb as u32) % 3]);
+            let value = Reduced::<Avx2>::from_limbs(limbs).widen();
+            for sum in [value, value.add(&value), value.subtract(&Reduced::from_small(0).widen())] {
+                for limb in Avx2::unpack_limbs(&sum.reduce().0) {
+                    assert!(limb.to_lanes()[0] <= 1 << LIMB_BITS, "{limbs:x?}");
                 }
             }
         }

@@ -1,8 +1,9 @@
 //! Arithmetic modulo p = 2^255 - 19 in five limbs of radix 2^51.
 //!
 //! Only a [`Reduced`] value can be a factor, and only [`Unreduced`] values are added and subtracted.
-//! A factor's limbs are below 2^51 + 2^18, and a product's below 2^59. So several products can be
-//! added and subtracted as they are, and carried once by [`Unreduced::reduce`].
+//! A factor's limbs are below 2^51 + 2^18, or at most 2^51 with [`FieldVector::IS_CARRY_SEQUENTIAL`],
+//! and a product's are below 2^59. So several products can be added and subtracted as they are, and
+//! carried once by [`Unreduced::reduce`].
 
 use zeroize::Zeroize;
 
@@ -135,10 +136,23 @@ impl<V: FieldVector> Unreduced<V> {
         Self(limbs)
     }
 
-    /// Moves each limb's excess to the next limb, all five in parallel.
+    /// Moves each limb's excess to the next limb, all five in parallel if `V` allows that.
     #[inline(always)]
     pub(super) fn reduce(&self) -> Reduced<V> {
         let mut limbs = self.0;
+        if V::IS_CARRY_SEQUENTIAL {
+            // The last step adds at most 1 to limb 1.
+            for (limb, next) in [(0, 1), (1, 2), (2, 3), (3, 4), (4, 0), (0, 1)] {
+                let carry = limbs[limb].shift_right(LIMB_BITS);
+                limbs[limb] = limbs[limb].keep_low_bits(LIMB_BITS);
+                limbs[next] = if next == 0 {
+                    limbs[0].add_folded_carry(carry)
+                } else {
+                    limbs[next].add(carry)
+                };
+            }
+            return Reduced(V::pack_limbs(&limbs));
+        }
         for limb in 0..LIMB_COUNT {
             let low_bits = self.0[limb].keep_low_bits(LIMB_BITS);
             let carry = self.0[(limb + LIMB_COUNT - 1) % LIMB_COUNT].shift_right(LIMB_BITS);

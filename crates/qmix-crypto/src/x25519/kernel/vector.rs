@@ -80,6 +80,9 @@ pub(super) use with_features;
 /// Arithmetic modulo 2^255 - 19. Limb i has the weight 2^(51 i). A factor's limbs have a layout of
 /// the implementation's choice, and a product's are integers. The `field` module has their bounds.
 pub(super) trait FieldVector: Vector {
+    /// Whether a factor's limbs must be at most 2^51, which takes a sequential carry.
+    const IS_CARRY_SEQUENTIAL: bool = false;
+
     /// Converts integer limbs to the layout of a factor.
     fn pack_limbs(limbs: &Limbs<Self>) -> Limbs<Self>;
     fn unpack_limbs(limbs: &Limbs<Self>) -> Limbs<Self>;
