@@ -84,7 +84,7 @@ impl Repair {
                 self.uploader.send_response(context, member, CopyId::Archive(epoch), response);
             }
             JobOutput::ArchiveVerified { epoch, byte_count } => {
-                self.scrubber.handle_verified(context.now, byte_count.unwrap_or(0));
+                self.scrubber.handle_verified(context.now, epoch, byte_count.unwrap_or(0));
                 hashes.set_readable(epoch, byte_count.is_some());
             }
         }

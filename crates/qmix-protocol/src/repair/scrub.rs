@@ -22,8 +22,8 @@ const PASS_START: Epoch = Epoch(u64::MAX);
 /// The passes after a start, in order. Each goes from the newest archive to the oldest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Pass {
-    /// Reads, without a pause, the archives that are not [`BlobReader::is_recently_verified`]. The
-    /// member is recovering until its end.
+    /// Reads, without a pause, the archives that are not [`BlobReader::is_recently_verified`], and
+    /// the oldest one. The member is recovering until its end.
     Unverified,
     /// Reads all without a pause, and so finds damage of which the file system knows nothing.
     Complete,
@@ -33,7 +33,7 @@ enum Pass {
 #[derive(Debug)]
 pub(super) struct Scrubber {
     pass: Pass,
-    /// The running pass has started to read the archives from this epoch on.
+    /// The running pass has finished the archives from this epoch on.
     cursor: Epoch,
     /// `None` while a job runs.
     next_read_time: Option<Time>,
@@ -49,47 +49,58 @@ impl Scrubber {
         self.pass != Pass::Unverified
     }
 
-    pub fn handle_verified(&mut self, now: Time, byte_count: u64) {
+    pub fn handle_verified(&mut self, now: Time, epoch: Epoch, byte_count: u64) {
+        self.cursor = epoch;
         let pause =
             ARCHIVE_INTERVAL + Duration::from_secs_f64(byte_count as f64 / BYTES_PER_SECOND);
         self.next_read_time = Some(if self.pass == Pass::Periodic { now + pause } else { now });
     }
 
     pub fn poll(&mut self, context: &mut Context, hashes: &EpochHashes) {
-        let Some(epoch) = self.select_archive(context.now, hashes) else { return };
+        let Some(epochs) = self.list_due_epochs(context.now, hashes) else { return };
         let pass = self.pass;
         context.run_job(Job::BACKGROUND, Work::default(), move |reader| {
-            let byte_count = verify_archive(reader, epoch, pass).ok();
-            JobOutput::ArchiveVerified { epoch, byte_count }.into()
+            let epoch = select_archive(reader, &epochs, pass);
+            JobOutput::ArchiveVerified { epoch, byte_count: read_archive(reader, epoch).ok() }
+                .into()
         });
     }
 
-    /// Returns the archive whose verification starts now.
-    fn select_archive(&mut self, now: Time, hashes: &EpochHashes) -> Option<Epoch> {
+    /// Returns the remaining epochs of the pass, newest first, if there are any and a read is due.
+    fn list_due_epochs(&mut self, now: Time, hashes: &EpochHashes) -> Option<Vec<Epoch>> {
         // A member is polled every second, so this needs no timer.
         self.next_read_time.take_if(|time| *time <= now)?;
-        let sets = [&hashes.archived, &hashes.unreadable];
-        let epoch = sets.iter().filter_map(|set| set.range(..self.cursor).next_back()).max();
-        self.cursor = epoch.copied().unwrap_or(PASS_START);
-        if epoch.is_none() {
+        let epochs = hashes.archived.union(&hashes.unreadable).copied();
+        let mut epochs = Vec::from_iter(epochs.take_while(|&epoch| epoch < self.cursor));
+        if epochs.is_empty() {
+            self.cursor = PASS_START;
             (self.pass, self.next_read_time) = match self.pass {
                 Pass::Unverified => (Pass::Complete, Some(now)),
                 _ => (Pass::Periodic, Some(now + PASS_INTERVAL)),
             };
+            return None;
         }
-        epoch.copied()
+        epochs.reverse();
+        Some(epochs)
     }
 }
 
+/// Returns the first of `epochs` that `pass` must read, or else the last. One job skips all the others,
+/// since each job can wait behind thousands of inclusion queries.
+fn select_archive(reader: &dyn BlobReader, epochs: &[Epoch], pass: Pass) -> Epoch {
+    let needs_read = |&epoch: &Epoch| {
+        pass != Pass::Unverified || !reader.is_recently_verified(BlobId::EpochHashes { epoch })
+    };
+    epochs.iter().copied().find(needs_read).unwrap_or(epochs[epochs.len() - 1])
+}
+
 /// Returns the archive's length. `reader` verifies each chunk.
-fn verify_archive(reader: &dyn BlobReader, epoch: Epoch, pass: Pass) -> io::Result<u64> {
+fn read_archive(reader: &dyn BlobReader, epoch: Epoch) -> io::Result<u64> {
     let id = BlobId::EpochHashes { epoch };
-    if pass != Pass::Unverified || !reader.is_recently_verified(id) {
-        for index in 0..reader.read_manifest(id)?.0.len() {
-            read_archive_chunk(reader, epoch, index as u32)?;
-        }
-        reader.record_verification(id);
+    for index in 0..reader.read_manifest(id)?.0.len() {
+        read_archive_chunk(reader, epoch, index as u32)?;
     }
+    reader.record_verification(id);
     reader.get_blob_length(id)
 }
 
@@ -106,7 +117,7 @@ mod tests {
         BlobId::EpochHashes { epoch: Epoch(epoch) }
     }
 
-    /// Every archive has one chunk, and all but that of epoch 1 are recently verified.
+    /// Every archive has one chunk, and all but that of epoch 2 are recently verified.
     #[derive(Default)]
     struct RecordingReader {
         read_ids: RefCell<Vec<BlobId>>,
@@ -127,27 +138,28 @@ mod tests {
         }
 
         fn is_recently_verified(&self, id: BlobId) -> bool {
-            id != get_id(1)
+            id != get_id(2)
         }
     }
 
     #[test]
     fn start_waits_only_for_unverified_archives_and_then_reads_all_at_once() {
-        let disk = DiskState { unloaded_blobs: [0, 1, 2].map(get_id).into(), ..Default::default() };
-        let hashes = EpochHashes { archived: [0, 1, 2].map(Epoch).into(), ..Default::default() };
+        let epochs = [4, 3, 2, 1, 0];
+        let disk = DiskState { unloaded_blobs: epochs.map(get_id).into(), ..Default::default() };
+        let hashes = EpochHashes { archived: epochs.map(Epoch).into(), ..Default::default() };
         let (mut scrubber, now) = (Scrubber::new(&disk), Time::default());
         let run_pass = |scrubber: &mut Scrubber| {
             let reader = RecordingReader::default();
-            while let Some(epoch) = scrubber.select_archive(now, &hashes) {
-                let byte_count = verify_archive(&reader, epoch, scrubber.pass).unwrap();
-                scrubber.handle_verified(now, byte_count);
+            while let Some(epochs) = scrubber.list_due_epochs(now, &hashes) {
+                let epoch = select_archive(&reader, &epochs, scrubber.pass);
+                scrubber.handle_verified(now, epoch, read_archive(&reader, epoch).unwrap());
             }
             reader.read_ids.take()
         };
         assert!(!scrubber.has_finished_first_pass());
-        assert_eq!(run_pass(&mut scrubber), [get_id(1)]);
+        assert_eq!(run_pass(&mut scrubber), [2, 0].map(get_id));
         assert!(scrubber.has_finished_first_pass());
-        assert_eq!(run_pass(&mut scrubber), [2, 1, 0].map(get_id));
+        assert_eq!(run_pass(&mut scrubber), epochs.map(get_id));
         assert_eq!(run_pass(&mut scrubber), []);
     }
 }
