@@ -249,6 +249,7 @@ impl Vector for Avx2 {
 
 impl FieldVector for Avx2 {
     const IS_CARRY_SEQUENTIAL: bool = true;
+    const MIN_WIDE_COMB_MULTIPLICATIONS: Option<usize> = Some(8);
 
     #[inline(always)]
     fn pack_limbs(limbs: &Limbs<Self>) -> Limbs<Self> {

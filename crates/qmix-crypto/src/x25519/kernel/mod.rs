@@ -70,7 +70,7 @@ impl<V: FieldVector> Backend for Kernel<V> {
         if multiplication_count < 2 {
             return Box::new(DirectChain::new(self, elements, layer_scalar));
         }
-        Box::new(peeling::CombChain::<V>::new(self, elements, layer_scalar, multiplication_count))
+        peeling::start_chain::<V>(self, elements, layer_scalar, multiplication_count)
     }
 
     fn map_representatives(&self, representatives: &[[u8; 32]]) -> Zeroizing<Vec<Point>> {

@@ -13,24 +13,41 @@ use super::scalar::{ScalarVector, accumulate_scalars};
 use super::vector::{FieldVector, LIMB_COUNT, LaneMask, MAX_LANE_COUNT, with_features};
 use crate::x25519::{Backend, DirectChain, Exchanges, PeelingChain, Point, Scalar};
 
-const TOOTH_COUNT: usize = 4;
-type Shape = CombShape<TOOTH_COUNT>;
+/// The entries from which one tree of selections chooses.
+const GROUP_ENTRY_COUNT: usize = 8;
 
 /// A table of at most 30 KiB per vector, which fits the first-level cache.
-const LONG_RUN_SHAPE: Shape = Shape::new(4);
+const LONG_RUN_SHAPE: CombShape<4> = CombShape::new(4);
 /// Half the table, which is faster for up to `SHORT_RUN_MULTIPLICATIONS`.
-const SHORT_RUN_SHAPE: Shape = Shape::new(2);
+const SHORT_RUN_SHAPE: CombShape<4> = CombShape::new(2);
 const SHORT_RUN_MULTIPLICATIONS: usize = 4;
+/// One and a half times the table, for 51 additions instead of 64.
+const WIDE_SHAPE: CombShape<5> = CombShape::new(3);
 
 thread_local! {
-    /// The storage of the thread's previous block, at most 240 KiB. The allocator would return it to
+    /// The storage of the thread's previous block, at most 360 KiB. The allocator would return it to
     /// the operating system, and the next block would take its page faults again.
     static SPARE_TABLES: Cell<Option<Box<dyn Any>>> = const { Cell::new(None) };
 }
 
-pub(super) struct CombChain<V: FieldVector> {
+/// Starts the chain with the fastest comb for `multiplication_count` multiplications per packet.
+pub(super) fn start_chain<V: FieldVector>(
+    backend: &'static dyn Backend,
+    elements: Vec<Point>,
+    layer_scalar: &Scalar,
+    multiplication_count: usize,
+) -> Box<dyn PeelingChain> {
+    if V::MIN_WIDE_COMB_MULTIPLICATIONS.is_some_and(|count| multiplication_count >= count) {
+        return Box::new(CombChain::<V, _>::new(backend, elements, layer_scalar, WIDE_SHAPE));
+    }
+    let is_short_run = multiplication_count <= SHORT_RUN_MULTIPLICATIONS;
+    let shape = if is_short_run { SHORT_RUN_SHAPE } else { LONG_RUN_SHAPE };
+    Box::new(CombChain::<V, _>::new(backend, elements, layer_scalar, shape))
+}
+
+struct CombChain<V: FieldVector, const TOOTH_COUNT: usize> {
     exchanges: Exchanges,
-    shape: Shape,
+    shape: CombShape<TOOTH_COUNT>,
     tables: Vec<Addend<V>>,
     /// For each vector, the scalars that take the table's points to the current elements.
     products: Vec<ScalarVector<V>>,
@@ -39,15 +56,13 @@ pub(super) struct CombChain<V: FieldVector> {
     unlifted_chain: DirectChain,
 }
 
-impl<V: FieldVector> CombChain<V> {
-    pub(super) fn new(
+impl<V: FieldVector, const TOOTH_COUNT: usize> CombChain<V, TOOTH_COUNT> {
+    fn new(
         backend: &'static dyn Backend,
         elements: Vec<Point>,
         layer_scalar: &Scalar,
-        multiplication_count: usize,
+        shape: CombShape<TOOTH_COUNT>,
     ) -> Self {
-        let is_short_run = multiplication_count <= SHORT_RUN_MULTIPLICATIONS;
-        let shape = if is_short_run { SHORT_RUN_SHAPE } else { LONG_RUN_SHAPE };
         let points = lift_points(&elements);
         let unlifted_indices: Vec<usize> = (0..elements.len())
             .filter(|index| points[index / V::LANE_COUNT].1 >> (index % V::LANE_COUNT) & 1 == 0)
@@ -114,7 +129,7 @@ impl<V: FieldVector> CombChain<V> {
     }
 }
 
-impl<V: FieldVector> PeelingChain for CombChain<V> {
+impl<V: FieldVector, const TOOTH_COUNT: usize> PeelingChain for CombChain<V, TOOTH_COUNT> {
     fn get_exchanges(&self) -> &Exchanges {
         &self.exchanges
     }
@@ -130,52 +145,64 @@ impl<V: FieldVector> PeelingChain for CombChain<V> {
     }
 }
 
-impl<V: FieldVector> Drop for CombChain<V> {
+impl<V: FieldVector, const TOOTH_COUNT: usize> Drop for CombChain<V, TOOTH_COUNT> {
     fn drop(&mut self) {
         SPARE_TABLES.set(Some(Box::new(std::mem::take(&mut self.tables))));
     }
 }
 
-fn multiply_table<V: FieldVector>(
-    shape: Shape,
+fn multiply_table<V: FieldVector, const TOOTH_COUNT: usize>(
+    shape: CombShape<TOOTH_COUNT>,
     table: &[Addend<V>],
     scalar: &ScalarVector<V>,
 ) -> Fraction<V> {
     with_features!(V, {
-        let (combs, _) = table.as_chunks();
+        let entry_count = CombShape::<TOOTH_COUNT>::ENTRY_COUNT;
         shape
             .multiply(
                 scalar,
                 #[inline(always)]
-                |comb, index_bits| select_entry(&combs[comb], index_bits),
+                |comb, index_bits| {
+                    select_entry(&table[comb * entry_count..][..entry_count], index_bits)
+                },
             )
             .to_montgomery()
     })
 }
 
-/// Selects each lane's entry with a binary tree of selections over all eight entries.
+/// Selects each lane's entry with a binary tree of selections over all 8 or 16 `entries`.
 #[inline(always)]
-fn select_entry<V: FieldVector>(
-    entries: &[Addend<V>; Shape::ENTRY_COUNT],
+fn select_entry<V: FieldVector, const TOOTH_COUNT: usize>(
+    entries: &[Addend<V>],
     index_bits: &[LaneMask; TOOTH_COUNT],
 ) -> Addend<V> {
+    const { assert!(matches!(TOOTH_COUNT, 4 | 5)) };
     let masks = [
         V::expand_mask(index_bits[0]),
         V::expand_mask(index_bits[1]),
         V::expand_mask(index_bits[2]),
+        V::expand_mask(index_bits[3]),
     ];
+    let (groups, _) = entries.as_chunks::<GROUP_ENTRY_COUNT>();
     let mut selected = entries[0];
     for coordinate in 0..3 {
         for limb in 0..LIMB_COUNT {
-            let mut pairs = [masks[0]; 4];
-            for pair in 0..4 {
-                let if_set = entries[2 * pair + 1].0[coordinate].0[limb];
-                pairs[pair] =
-                    entries[2 * pair].0[coordinate].0[limb].select_expanded(masks[0], if_set);
+            let mut candidates = [masks[0]; 2];
+            for group in 0..groups.len() {
+                let mut pairs = [masks[0]; 4];
+                for pair in 0..4 {
+                    let if_clear = groups[group][2 * pair].0[coordinate].0[limb];
+                    let if_set = groups[group][2 * pair + 1].0[coordinate].0[limb];
+                    pairs[pair] = if_clear.select_expanded(masks[0], if_set);
+                }
+                let lower_half = pairs[0].select_expanded(masks[1], pairs[1]);
+                let upper_half = pairs[2].select_expanded(masks[1], pairs[3]);
+                candidates[group] = lower_half.select_expanded(masks[2], upper_half);
             }
-            let lower_half = pairs[0].select_expanded(masks[1], pairs[1]);
-            let upper_half = pairs[2].select_expanded(masks[1], pairs[3]);
-            selected.0[coordinate].0[limb] = lower_half.select_expanded(masks[2], upper_half);
+            selected.0[coordinate].0[limb] = match groups.len() {
+                1 => candidates[0],
+                _ => candidates[0].select_expanded(masks[3], candidates[1]),
+            };
         }
     }
     selected

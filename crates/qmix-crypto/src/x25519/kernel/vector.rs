@@ -82,6 +82,8 @@ pub(super) use with_features;
 pub(super) trait FieldVector: Vector {
     /// Whether a factor's limbs must be at most 2^51, which takes a sequential carry.
     const IS_CARRY_SEQUENTIAL: bool = false;
+    /// The number of multiplications of one point from which combs of five teeth are faster.
+    const MIN_WIDE_COMB_MULTIPLICATIONS: Option<usize> = None;
 
     /// Converts integer limbs to the layout of a factor.
     fn pack_limbs(limbs: &Limbs<Self>) -> Limbs<Self>;
