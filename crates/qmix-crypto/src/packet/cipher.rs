@@ -3,12 +3,13 @@
 //! Any change to the input of [`peel_body`] randomizes its whole output. The inverse lacks that
 //! property, so only senders apply it.
 //!
-//! GMAC and the key stream share one AES-GCM key, which saves a key setup. They use disjoint AES
-//! inputs: GMAC the counters 0 and 1, and the key stream those from 2.
+//! GMAC and the key stream share one key, as in AES-GCM. They use disjoint AES inputs: GMAC the
+//! counters 0 and 1, and the key stream those from 2.
 
-use aes::cipher::{BlockCipherDecrypt, BlockCipherEncrypt, KeyInit};
+use aes::cipher::{BlockCipherDecrypt, BlockCipherEncrypt, KeyInit, KeyIvInit, StreamCipher};
 use aes::{Aes128Dec, Aes128Enc};
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use ctr::Ctr32BE;
 
 use crate::key_exchange::BodyKey;
 
@@ -16,43 +17,36 @@ type Head = [u8; 16];
 
 /// Removes one layer from `body`. The caller must erase the stack.
 pub(super) fn peel_body([tail_key, head_key]: &BodyKey, body: &mut [u8]) {
-    let (tail_cipher, (head, tail)) = (TailCipher::new(tail_key), split_body(body));
-    tail_cipher.add_hash(tail, head);
+    let (head, tail) = split_body(body);
+    add_hash(tail_key, tail, head);
     Aes128Enc::new(head_key.into()).encrypt_block(head.into());
-    tail_cipher.add_key_stream(head, tail);
+    add_key_stream(tail_key, head, tail);
 }
 
 /// The inverse of [`peel_body`]. The caller must erase the stack.
 pub(super) fn wrap_body([tail_key, head_key]: &BodyKey, body: &mut [u8]) {
-    let (tail_cipher, (head, tail)) = (TailCipher::new(tail_key), split_body(body));
-    tail_cipher.add_key_stream(head, tail);
+    let (head, tail) = split_body(body);
+    add_key_stream(tail_key, head, tail);
     Aes128Dec::new(head_key.into()).decrypt_block(head.into());
-    tail_cipher.add_hash(tail, head);
+    add_hash(tail_key, tail, head);
 }
 
 fn split_body(body: &mut [u8]) -> (&mut Head, &mut [u8]) {
     body.split_first_chunk_mut().expect("a body is longer than its head")
 }
 
-struct TailCipher(LessSafeKey);
+/// Adds the GMAC of `tail` to `head`.
+fn add_hash(key: &[u8; 16], tail: &[u8], head: &mut Head) {
+    let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, key).expect("the key has 16 bytes"));
+    let nonce = Nonce::assume_unique_for_key([0; NONCE_LEN]);
+    let tag = (key.seal_in_place_separate_tag(nonce, Aad::from(tail), &mut []))
+        .expect("a body is far below the AES-GCM length limit");
+    head.iter_mut().zip(tag.as_ref()).for_each(|(byte, tag_byte)| *byte ^= tag_byte);
+}
 
-impl TailCipher {
-    fn new(key: &[u8; 16]) -> Self {
-        Self(LessSafeKey::new(UnboundKey::new(&AES_128_GCM, key).expect("the key has 16 bytes")))
-    }
-
-    /// Adds the GMAC of `tail` to `head`.
-    fn add_hash(&self, tail: &[u8], head: &mut Head) {
-        let nonce = Nonce::assume_unique_for_key([0; NONCE_LEN]);
-        let tag = (self.0.seal_in_place_separate_tag(nonce, Aad::from(tail), &mut []))
-            .expect("a body is far below the AES-GCM length limit");
-        head.iter_mut().zip(tag.as_ref()).for_each(|(byte, tag_byte)| *byte ^= tag_byte);
-    }
-
-    /// Adds the key stream for `head` to `tail`. The tag is discarded.
-    fn add_key_stream(&self, head: &Head, tail: &mut [u8]) {
-        let nonce = Nonce::assume_unique_for_key(std::array::from_fn(|index| head[index]));
-        let _tag = (self.0.seal_in_place_separate_tag(nonce, Aad::empty(), tail))
-            .expect("a body is far below the AES-GCM length limit");
-    }
+/// Adds the key stream of AES-GCM to `tail`, with the start of `head` as the nonce.
+fn add_key_stream(key: &[u8; 16], head: &Head, tail: &mut [u8]) {
+    let mut first_block = *head;
+    first_block[NONCE_LEN..].copy_from_slice(&2_u32.to_be_bytes());
+    Ctr32BE::<Aes128Enc>::new(key.into(), &first_block.into()).apply_keystream(tail);
 }
