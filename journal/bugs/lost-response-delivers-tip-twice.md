@@ -22,13 +22,20 @@ same identifier and passphrase, so the inbox keeps one copy, and the page warns 
 request that never left the tab is reported as not sent. The tab keeps the rows that a later run omits, as **Saved** or
 **Probably saved**.
 
-**What stays.** The identifiers end with the tab, as the text does. The inbox stores a repetition with a passphrase
-separately if the newsroom has replaced its key in between.
+**What stays.** The identifiers end with the tab, as the text does. If the newsroom replaces its key in between, the
+inbox stores a repetition separately if it has a passphrase or several parts, since the reply key and the manifest depend on that
+key. The page states this condition for exactly those tips. It cannot rule it out, because the key may change while the repetition waits.
+
+| Way to one copy | Why not |
+|---|---|
+| The inbox compares only the identifier and the text | The thief of the replaced key reads both. A copy with the thief's reply key that is opened first would suppress the source's, and get the replies. |
+| The repetition derives its reply key for the first attempt's key | The tab does not know which key an unseen run used. An entry of one part also cannot mark its reply key as that of a replaced key. |
 
 **Tests.** `test_text_leaves_the_form_once_a_later_run_lists_its_unanswered_submission`,
 `test_repetition_of_a_submission_that_an_unseen_run_has_delivered_arrives_once` (two copies with 0.4),
 `test_submission_to_a_stopped_program_is_reported_as_not_sent`, `test_tip_whose_receipt_the_page_has_not_seen_stays_listed`,
-`submission_with_the_same_identifiers_is_one_tip_in_every_run`.
+`submission_with_the_same_identifiers_is_one_tip_in_every_run`,
+`test_one_copy_is_promised_only_if_a_key_replacement_cannot_make_two`.
 
 **Other instances,** from reading every message of the page and the commands. These changed only a text, and have no test.
 

@@ -3,6 +3,7 @@
 import subprocess
 from pathlib import Path
 
+import pytest
 from playwright.sync_api import BrowserContext, Page, expect
 
 from ..conftest import BINARY, TIMEOUT_SECONDS, Devnet, StartServer, run_until_ready
@@ -18,7 +19,14 @@ from .source_page import (
 from .test_conversation import request_api
 
 
-def submit_without_response(page: Page, devnet: Devnet, outbox: Path, mailbox: str) -> None:
+def submit_without_response(
+    page: Page,
+    devnet: Devnet,
+    outbox: Path,
+    mailbox: str,
+    text: str = "One tip.",
+    has_passphrase: bool = True,
+) -> None:
     """Kills the program after it has stored the tip, and before the page gets any response."""
     with run_source_until_killed(page, "--config", devnet.config, "--outbox", outbox):
         expect(page.locator("#mailbox-hint")).to_contain_text("newsroom")
@@ -39,12 +47,13 @@ def submit_without_response(page: Page, devnet: Devnet, outbox: Path, mailbox: s
                 };
             }"""
         )
-        submit_tip(page, mailbox, "One tip.")
+        page.get_by_label("Let the newsroom answer me").set_checked(has_passphrase)
+        submit_tip(page, mailbox, text)
         assert wait_until(lambda: page.evaluate("window.isStored === true"), TIMEOUT_SECONDS)
     page.evaluate("failRequests()")
     expect(page.locator("#network-notice")).to_contain_text("has stopped")
     expect(page.get_by_text("The program did not answer")).to_be_visible()
-    expect(page.get_by_label("Your tip", exact=True)).to_have_value("One tip.")
+    expect(page.get_by_label("Your tip", exact=True)).to_have_value(text)
 
 
 def resume_tips(devnet: Devnet, outbox: Path) -> None:
@@ -87,6 +96,29 @@ def test_repetition_of_a_submission_that_an_unseen_run_has_delivered_arrives_onc
         bodies += [body for _, body in devnet.wait_for_tips(mailbox, 1)]
     assert sorted(bodies) == [b"One tip.", b"last"]
     assert "a tip that leaves twice could help it to identify you" in notice
+
+
+@pytest.mark.parametrize(
+    ("text", "has_passphrase", "is_certain"),
+    [("One tip.", False, True), ("One tip.", True, False), ("x" * 2049, False, False)],
+    ids=["short", "passphrase", "long"],
+)
+def test_one_copy_is_promised_only_if_a_key_replacement_cannot_make_two(
+    page: Page,
+    devnet: Devnet,
+    start_server: StartServer,
+    tmp_path: Path,
+    text: str,
+    has_passphrase: bool,
+    is_certain: bool,
+) -> None:
+    submit_without_response(page, devnet, tmp_path, "newsroom-6", text, has_passphrase)
+    for entry_path in tmp_path.glob("*.json"):
+        entry_path.unlink()
+    start_idle_source(start_server, devnet.config, tmp_path)
+    notice = page.locator("#unanswered-notice")
+    expect(notice).to_contain_text("does not list your tip. Either")
+    assert ("unless it changes its key" not in notice.inner_text()) == is_certain
 
 
 def test_submission_to_a_stopped_program_is_reported_as_not_sent(

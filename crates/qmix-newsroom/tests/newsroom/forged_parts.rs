@@ -3,7 +3,9 @@
 use std::path::Path;
 
 use bytes::Bytes;
-use qmix_crypto::{PartManifest, TipId, TipPart, seal_listed_part, seal_part};
+use qmix_crypto::{
+    MailboxPublicKey, PartManifest, TipId, TipPart, seal_listed_part, seal_part, seal_tip_v2,
+};
 use qmix_newsroom::{
     Inbox, KeyRing, NewsroomError, NewsroomKey, Passphrase, StoredTip, restore_encrypted_backup,
 };
@@ -112,6 +114,44 @@ async fn known_issue_thief_of_the_replaced_key_forges_a_part_for_a_source_of_0_3
     delivery.deliver_entry(seal(get_key(), 0, "paid by ")).await;
     let tips = delivery.deliver_entry(seal(get_new_key(), 1, "BOB")).await;
     assert!(tips.iter().all(|tip| tip.body != b"paid by BOB"), "the thief has completed the tip");
+}
+
+/// Returns how many tips the inbox has after one tip was sealed to both keys by `seal_entries`.
+async fn count_copies(seal_entries: impl Fn(MailboxPublicKey) -> Vec<Vec<u8>>) -> usize {
+    let (mut delivery, mut tips) = (Delivery::new(), Vec::new());
+    for key in [get_key(), get_new_key()] {
+        for entry in seal_entries(key.get_public().sealing_key) {
+            tips = delivery.deliver_entry(entry.into()).await;
+        }
+    }
+    tips.len()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn short_tip_that_is_sent_to_both_keys_is_stored_once() {
+    let seal = |key| seal_tip_v2(&mut rand::rng(), CONTEXT.network, 0, &key, TIP_ID, b"a");
+    assert_eq!(count_copies(|key| vec![seal(key).unwrap()]).await, 1);
+}
+
+/// The reply key and the manifest depend on the mailbox's key. An inbox that ignored them would let a
+/// copy from the thief of the replaced key suppress the source's entry.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "copies with a passphrase and of a long tip: [2, 2]")]
+async fn known_issue_tip_that_is_sent_to_both_keys_is_stored_twice() {
+    let seal_thread_tip = |key: MailboxPublicKey| {
+        let part = TipPart { index: 0, count: 1, reply_key: get_reply_key(key.0[0]) };
+        vec![seal_part(&mut rand::rng(), CONTEXT.network, 0, &key, TIP_ID, part, b"a").unwrap()]
+    };
+    let seal_long_tip = |key| {
+        let manifest = PartManifest::new(key, TIP_ID, &[b"a", b"a"]);
+        let seal = |index| {
+            let header = (TipPart { index, count: 2, reply_key: [0; 32] }, &manifest);
+            seal_listed_part(&mut rand::rng(), CONTEXT.network, 0, &key, TIP_ID, header, b"a")
+        };
+        [0, 1].map(|index| seal(index).unwrap()).into()
+    };
+    let counts = [count_copies(seal_thread_tip).await, count_copies(seal_long_tip).await];
+    assert!(counts == [1, 1], "copies with a passphrase and of a long tip: {counts:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -182,6 +182,13 @@ function resolveSubmission(submission) {
   }
 }
 
+/** A reply key and the manifest of a long tip depend on the newsroom's key, which may change until the repetition leaves. */
+function describeRepetition() {
+  const hasThread = isFollowUp() || findSubmission(getVisibleDraft())?.newPassphrase;
+  const condition = hasThread || countTipBytes() > MAX_PACKET_BYTES ? ", unless it changes its key between the two" : "";
+  return `If you send it again unchanged from this tab, the newsroom still gets one copy${condition}.`;
+}
+
 /** Says what is known about a visible text that the program may have stored and does not list. */
 function renderUnansweredSubmission() {
   const runId = isSubmitting ? null : findSubmission(getVisibleDraft())?.unansweredRunId ?? null;
@@ -190,7 +197,7 @@ function renderUnansweredSubmission() {
     text = runId === latestStatus.run_id
       ? "The program did not answer, and does not list your tip yet. If you send it again unchanged, it still leaves only once."
       : "The program stopped before it answered, and does not list your tip. Either it never stored the tip, or a run that this page did not see has sent it. " +
-        "If you send it again unchanged from this tab, the newsroom still gets one copy, but a tip that leaves twice could help it to identify you.";
+        `${describeRepetition()} But a tip that leaves twice could help it to identify you.`;
   }
   setOptionalText("unanswered-notice", runId === null ? "" : text);
 }
