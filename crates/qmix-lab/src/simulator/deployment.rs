@@ -5,7 +5,10 @@ use std::sync::{Arc, LazyLock};
 use qmix_crypto::{Digest, IdentitySecret, MailboxSecret, SealContext};
 use qmix_protocol::committee::{Committee, Signer};
 use qmix_protocol::context::MemberConfig;
-use qmix_protocol::directory::{Cascade, CascadeState, Directory, RelayDescriptor};
+use qmix_protocol::directory::{
+    Cascade, CascadeState, Directory, Mailbox, MailboxState, RelayDescriptor,
+};
+use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::{CascadeId, Epoch};
 
 use super::node::Node;
@@ -13,6 +16,7 @@ use super::plan::{MAX_MEMBER_COUNT, Plan};
 
 const NETWORK: Digest = Digest([7; 32]);
 pub const CASCADE: CascadeId = CascadeId(0);
+pub const MAILBOX_NAME: &str = "desk";
 pub const BUCKET_COUNT: u32 = 2;
 /// Each directory version adds this many buckets, which changes the selector ranges.
 const ADDED_BUCKET_COUNT: u32 = 200;
@@ -55,6 +59,25 @@ impl Deployment {
         };
         let mailbox = MailboxSecret::from_bytes([9; 32]);
         Self { directory, committees, mailbox }
+    }
+
+    /// Returns a version that is newer than any member's. Each entry member's name is its index.
+    pub fn build_source_directory(&self) -> Directory {
+        let mut directory = Directory { version: u32::MAX.into(), ..self.directory.clone() };
+        for (index, relay) in directory.cascades[0].groups[0].iter_mut().enumerate() {
+            relay.name = index.to_string();
+        }
+        directory.mailboxes.push(Mailbox {
+            name: MAILBOX_NAME.into(),
+            bucket: BucketIndex(0),
+            sealing_key: self.mailbox.get_public(),
+            acknowledgement_key: [0; 32],
+            state: MailboxState::Open,
+            added_version: 0,
+            seal_version: 2,
+            is_closed_by_replacement: false,
+        });
+        directory
     }
 
     pub fn build_config(&self, node: &Node) -> MemberConfig {

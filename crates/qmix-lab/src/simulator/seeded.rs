@@ -12,7 +12,7 @@ use strum::VariantArray;
 use super::byzantine::Behavior;
 use super::class::Class;
 use super::plan::{Effect, Fault, Filter, Plan, Role};
-use super::sources::Sources;
+use super::sources::CoreSources;
 use super::world::World;
 use super::{Random, Summary, run_isolated};
 
@@ -21,15 +21,13 @@ const LIVENESS_TIMEOUT: Duration = Duration::from_secs(90);
 const SOURCE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 fn run_plan(plan: Plan, rng: Random, is_tracing: bool) -> Result<Summary> {
-    let (mut sources, heal_time) = (Sources::new(&plan), plan.heal_time);
     let mut world = World::new(plan, rng, is_tracing);
+    let (mut sources, heal_time) = (CoreSources::new(&world), world.plan.heal_time);
     loop {
-        sources.poll(&mut world);
+        sources.poll(&mut world)?;
         let now = world.now + SOURCE_POLL_INTERVAL;
         world.run_until(now, |world, node, action| match action {
-            Action::Respond { id, response } => {
-                sources.handle_response(world, node, id, response).map(drop)
-            }
+            Action::Respond { id, response } => sources.handle_response(world, node, id, response),
             _ => Ok(()),
         })?;
         if now <= heal_time {

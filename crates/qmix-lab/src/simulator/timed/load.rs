@@ -88,7 +88,7 @@ impl<'a> Load<'a> {
         while let Some(time) = self.get_start_time(self.submissions.len())
             && time <= world.now
         {
-            let index = self.sources.add_source(time);
+            let index = self.sources.add_source();
             // Many random choices spread evenly, so the gateways take turns.
             let gateway = index % usize::from(self.scenario.topology.group_size);
             let next_attempt = time + self.link_delay * (HEALTH_DELAY_COUNT + 1);

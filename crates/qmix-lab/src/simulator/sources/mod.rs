@@ -1,0 +1,21 @@
+//! The senders of tips in a simulation.
+
+mod driver;
+mod packets;
+mod replays;
+mod scripted;
+
+use qmix_crypto::TipId;
+
+pub use driver::CoreSources;
+pub use scripted::Sources;
+
+/// Returns the text of the tip with `tip_id`.
+pub fn build_tip_body(tip_id: TipId) -> Vec<u8> {
+    tip_id.0.repeat(3)
+}
+
+/// Tips are numbered from 1.
+pub fn build_tip_id(source_index: usize) -> TipId {
+    TipId((source_index as u128 + 1).to_le_bytes())
+}
