@@ -16,7 +16,7 @@ collected from hundreds of relays.
 | Log every send and reception, and search the graph afterwards | Not built. By arithmetic a member handles about 3,000 messages for a large batch, and 441 relays have room for 2 KB each per batch. |
 | Carry the path's running totals in every message | Not built. It is the smallest, but puts a field for the lab into the product's wire format. |
 | Hooks in the driver, the input queue and the transport | Not built. They would time the queues exactly, and still not know which input caused which action. |
-| A wrapper around the state machine that records only the steps that end in a message (chosen) | No line in the product. The trace of a relay took 180 bytes/s at 100 tips/s. |
+| A wrapper around the state machine that records only the steps that end in a message (chosen) | No line in the product. At 950 tips/s the whole history of a relay took 200 bytes/s after compression. |
 
 ## Method
 
@@ -38,17 +38,17 @@ message at its origin by a 16-bit hash, which the sender's step has too.
 ## Controls
 
 One cascade at 100 tips/s, 50 ms on every link, members 2 and 6 of every group silent, debug build, six batches each.
-Two or three runs shared 24 cores of a busy machine, which explains the wait for a core in the first row. The faults are
+Three runs at a time shared 24 cores of a busy machine, which explains the wait for a core in the first row. The faults are
 on member 4 of the middle group. Mean seconds in the middle group:
 
 | Injected | Total | Link delay | Waiting for the link | Computing | Waiting for a core | Disk | Timers | Unexplained |
 |---|---|---|---|---|---|---|---|---|
-| Nothing | 1.27 | 0.53 | 0.23 | 0.15 | 0.24 | 0.00 | 0.12 | 0 |
-| `slow_disk`, 200 ms | 1.77 | 0.57 | 0.16 | 0.12 | 0.19 | **0.64** | 0.08 | 0 |
-| `slow_processor`, 25% | 1.92 | 0.64 | 0.16 | 0.23 | **0.86** | 0.01 | 0.01 | 0 |
-| `slow_downlink`, 50 Mbit/s | 2.88 | 0.50 | **1.92** | 0.16 | 0.29 | 0.00 | 0.01 | 0 |
-| 150 ms on every link | 2.07 | **1.55** | 0.15 | 0.15 | 0.21 | 0.00 | 0.01 | 0 |
-| Members 1 and 2 `stall`, and none is silent | 1.35 | 0.55 | 0.16 | 0.13 | 0.19 | 0.02 | **0.32** | 0 |
+| Nothing | 1.19 | 0.62 | 0.09 | 0.17 | 0.18 | 0.01 | 0.13 | 0 |
+| `slow_disk`, 200 ms | 1.74 | 0.41 | 0.03 | 0.01 | 0.04 | **1.17** | 0.08 | 0 |
+| `slow_processor`, 25% | 1.69 | 0.55 | 0.17 | 0.22 | **0.72** | 0.00 | 0.02 | 0 |
+| `slow_downlink`, 50 Mbit/s | 2.16 | 0.51 | **1.27** | 0.17 | 0.20 | 0.00 | 0.02 | 0 |
+| 150 ms on every link | 2.45 | **1.95** | 0.07 | 0.21 | 0.18 | 0.00 | 0.02 | 0 |
+| Members 1 and 2 `stall`, and none is silent | 1.33 | 0.62 | 0.07 | 0.16 | 0.14 | 0.01 | **0.33** | 0 |
 
 In the three runs with one slow member, the table named that member. Before emulated links used their known delay, the measured one was 52 ms on these
 links of 50 ms.
@@ -60,6 +60,14 @@ links of 50 ms.
 - **Stalls counted as link delay.** With every member stopped for 70 of each 100 ms, the fastest message took 65 to 69 ms
   on links of 40 ms. The emulator holds datagrams in the sender's process, so the stops lock into phase. Emulated links
   now use their known delay. On a real network a link still needs one sample that meets no stall at its receiver.
+- **The latest input about a slice was the cause.** Under `flood` that was often a junk shard or a request. The path then
+  led through a flooder's full queue, and showed 3.6 s of waiting for links where there are 2.0. The flooders' traces
+  also took over 5 MB. Junk is now ignored, a finished job outranks a message, and a message is recorded at most three times.
+
+## Cost
+
+In a `perf` profile of three relays on a busy machine, the sleeping thread took 0.3% of a core in each. The wrapper's own
+functions and its reads of `/proc` had 0.3% of the samples. No run compared the lab's relays with and without it.
 
 ## Known errors
 
@@ -69,4 +77,6 @@ links of 50 ms.
 - The time in the input queue, and the transport's computing, count as waiting for the link. Jobs that share the pool
   with each other count as computing while the machine has idle cores.
 - A kernel without `schedstat` shows only the stalls and the steal time as a job's wait for a core.
+- A flooder's trace is several times an honest member's. In a large run it exceeds its budget, and a path through it is
+  then partly unexplained.
 - The limit of a batch is the link delay on the path that was critical. With instant machines another path could be.

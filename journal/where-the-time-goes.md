@@ -71,3 +71,40 @@ The machines mostly wait, so coordination has to change: fewer delays in sequenc
 a slow machine, so a relay must need less of its processor, and load must leave a slow cascade sooner.
 
 ## Measured waits
+
+One cascade of 0.4's relays, with the lab's real clients and its [trace](critical-path.md), in a release build with IFMA.
+It carried 950 tips/s of 2 KB for 60 s to 4,000 newsrooms, on emulated links of 1 Gbit/s and 50 to 300 ms. The clients'
+links had no delay. Each fault had one run with this trace, and every tip was saved and arrived once.
+
+| Seconds, with members 2 and 6 of every group silent | Half | 90% | 99% | Last | Limit |
+|---|---|---|---|---|---|
+| A tip, from submission to receipt | 1.4 | 1.6 | 5.1 | 5.3 | 0.7 |
+| A tip, from receipt to inbox | 13.4 | 14.9 | 15.6 | 16.1 | 10.0 |
+| A tip, in all | 14.9 | 16.5 | 19.2 | 20.7 | 10.7 |
+| From a batch's first report until an honest member had: the entry's certificate | 4.8 | 5.0 | 6.1 | 6.1 | 3.7 |
+| the middle's certificate | 8.5 | 8.8 | 9.5 | 9.5 | 6.0 |
+| the exit's certificate | 12.0 | 12.5 | 12.9 | 12.9 | 8.3 |
+
+A batch's limit is the link delay on its critical path. A tip adds four mean delays of 168 ms for its receipt, and half of the
+batch interval.
+
+| A batch's critical path, mean seconds | Total | Link delay | Waiting for the link | Computing | Waiting for a core | Disk | Timers | Unexplained |
+|---|---|---|---|---|---|---|---|---|
+| **Members 2 and 6 `silent`**, 18 batches | 11.98 | **8.32** | 1.01 | 0.77 | 1.53 | 0.07 | 0.28 | 0.01 |
+| entry | 4.91 | 3.70 | 0.19 | 0.26 | 0.52 | 0.01 | 0.22 | 0.01 |
+| middle | 3.60 | 2.39 | 0.44 | 0.24 | 0.50 | 0.01 | 0.02 | 0.00 |
+| exit | 3.47 | 2.24 | 0.38 | 0.27 | 0.50 | 0.04 | 0.04 | 0.00 |
+| **Members 1 and 4 `flood` and `stall`**, 20 batches | 13.02 | **6.60** | 1.96 | 0.92 | 2.94 | 0.11 | 0.34 | 0.14 |
+| entry | 5.15 | 3.14 | 0.36 | 0.29 | 0.92 | 0.02 | 0.29 | 0.14 |
+| middle | 3.77 | 1.79 | 0.67 | 0.30 | 0.97 | 0.01 | 0.03 | 0.00 |
+| exit | 4.10 | 1.67 | 0.94 | 0.33 | 1.05 | 0.08 | 0.02 | 0.00 |
+
+Under the flood a tip took 17.1 s at the median, and 23.4 s at most. An earlier run of that scenario refused 0.4% of the tips,
+and its slowest took 25.5 s.
+
+**Link delay is 69% of a batch's time beside silent members, and 51% under a flood.** Computing is 6 to 7%, and the disk
+under 1%. The timers that fill the worst case hardly appear in the mean. No member stands out: the slowest held a batch for
+0.4 to 0.5 s, and the median one for 0.2 to 0.4 s.
+
+**The wait for a core is this machine's, and not the design's.** The run had priority on 24 of 32 cores, which it shared with its
+own clients and with compilers, and the machine was 1 to 2% idle. The relays took 28% of it, and 47% under the flood.
