@@ -80,8 +80,12 @@ impl StateMachine for BurstMember {
         for (number, burst) in unsent_bursts.take_while(|(_, burst)| burst.start <= now.0) {
             let object = ObjectId::Batch(BatchNumber(number as u64), Part::Handoff);
             for index in 0..(burst.megabytes * SHARDS_PER_MEGABYTE) as u32 {
-                let shard =
-                    Shard { object, index, bytes: Bytes::from_static(&SHARD), is_repeat: false };
+                let shard = Shard {
+                    object,
+                    index,
+                    bytes: Bytes::from_static(&SHARD),
+                    kind: Default::default(),
+                };
                 let build_action = |&to| Action::Send { to, message: shard.clone().into() };
                 self.actions.extend(self.peers.iter().map(build_action));
             }

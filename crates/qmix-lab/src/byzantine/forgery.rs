@@ -76,14 +76,14 @@ pub(crate) fn forge_fragment(message: &transfer::Message) -> Option<transfer::Me
             }
             Some(transfer::Message::Header { object, header: Header(chunks.into()) })
         }
-        transfer::Message::Shard { object, index, ref bytes, is_repeat } => {
+        transfer::Message::Shard { object, index, ref bytes, kind } => {
             let bytes = match select_forgery(object) {
                 0 if index == 0 => vec![0; bytes.len()].into(),
                 // Under the true header, only decoding finds a wrong shard.
                 1 | 3 if index % 8 == 0 => alter_bytes(bytes, 0),
                 _ => return None,
             };
-            Some(transfer::Message::Shard { object, index, bytes, is_repeat })
+            Some(transfer::Message::Shard { object, index, bytes, kind })
         }
         _ => None,
     }

@@ -78,7 +78,7 @@ impl Junk {
             let batch = BatchNumber(retired_batch.0 + adversary.rng.random_range(1..=BATCH_WINDOW));
             let object = ObjectId::Batch(batch, choose_part(adversary, peer));
             let (index, bytes) = (adversary.rng.random(), bytes.clone());
-            let shard = transfer::Message::Shard { object, index, bytes, is_repeat: false };
+            let shard = transfer::Message::Shard { object, index, bytes, kind: Default::default() };
             adversary.send_message(peer, shard);
         }
     }

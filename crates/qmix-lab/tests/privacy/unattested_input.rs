@@ -72,8 +72,12 @@ fn run_attack(colluder_count: usize) -> Outcome {
                     *header = fragment.header;
                     // A colluder sends its shard even if an honest holder would push only the header.
                     let (object, bytes) = (OBJECT, fragment.shards.remove(0));
-                    let shard =
-                        transfer::Message::Shard { object, index: 0, bytes, is_repeat: false };
+                    let shard = transfer::Message::Shard {
+                        object,
+                        index: 0,
+                        bytes,
+                        kind: Default::default(),
+                    };
                     return vec![message, shard.into()];
                 } else if delayed_senders.insert(sender) {
                     // The true step is incomplete until the joiner requests it again.

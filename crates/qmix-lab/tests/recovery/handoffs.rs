@@ -1,12 +1,12 @@
 //! Handoffs whose keys or ciphertexts are wrong or lost.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use qmix_crypto::{Chunk, HandoffKey};
 use qmix_protocol::blob::{Blob, BlobId};
-use qmix_protocol::transfer::{self, ErasureCode, Fragment, ObjectId, Part};
-use qmix_protocol::{BatchNumber, Message, Peer, Time, handoff};
+use qmix_protocol::transfer::{self, ErasureCode, Fragment, ObjectId, Part, SendKind};
+use qmix_protocol::{BatchNumber, Input, Message, Peer, Time, handoff};
 use rayon::prelude::*;
 
 use crate::cascade::{Cascade, ENTRY, EXIT, build_parameters};
@@ -118,4 +118,36 @@ fn handoff_completes_after_more_than_f_holders_have_forged_its_ciphertext() {
         cascade.link_filter = Box::new(|_, _, _| true);
         cascade.run_until(|cascade| cascade.get_status(EXIT[3]).retired_batch >= BATCH);
     }
+}
+
+#[test]
+fn only_a_lost_connection_turns_the_next_repeat_into_a_replacement() {
+    let mut cascade = Cascade::start(build_parameters());
+    let (sender, receiver) = (list_last_holders(&cascade)[0], EXIT[0]);
+    let kinds = Rc::new(RefCell::new(Vec::new()));
+    let sent_kinds = kinds.clone();
+    cascade.link_filter = Box::new(move |from, to, message| {
+        let Message::Transfer(transfer::Message::Shard { object: HANDOFF, index, kind, .. }) =
+            *message
+        else {
+            return true;
+        };
+        if (from, to, index) == (sender, receiver, 0) {
+            sent_kinds.borrow_mut().push(kind);
+        }
+        false
+    });
+    let wait_for_kind = |cascade: &mut Cascade, input: Option<Input>| {
+        kinds.borrow_mut().clear();
+        cascade.nodes.get_mut(&sender).unwrap().inputs.extend(input);
+        cascade.run_until(|_| !kinds.borrow().is_empty());
+        kinds.borrow()[0]
+    };
+    cascade.post_packet();
+    let resynchronization = Input::Message { from: receiver, message: Message::Resynchronize };
+    let inputs = [None, Some(resynchronization), Some(Input::Connected(receiver)), None];
+    assert_eq!(
+        inputs.map(|input| wait_for_kind(&mut cascade, input)),
+        [SendKind::First, SendKind::Repeat, SendKind::Replacement, SendKind::Repeat]
+    );
 }

@@ -51,6 +51,7 @@ impl RunningMember {
         match (input, &mut self.entry) {
             (Input::Message { from, message }, _) => self.handle_message(context, from, message),
             (Input::Connected(peer), _) => {
+                self.transfers.handle_lost_connection(peer);
                 self.handle_connected(context, peer);
                 // The lost messages may include this member's own request to resend.
                 context.send(peer, Message::Resynchronize);

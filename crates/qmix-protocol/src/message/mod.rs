@@ -62,7 +62,7 @@ impl Message {
     /// Returns whether this is a repeated shard or a part of a whole copy. A faulty peer can request
     /// any number of those, so they yield to the messages for other peers.
     pub fn is_repeat(&self) -> bool {
-        matches!(self, Self::Transfer(transfer::Message::Shard { is_repeat: true, .. }))
+        matches!(self, Self::Transfer(transfer::Message::Shard { kind, .. }) if *kind != transfer::SendKind::First)
             || self.is_copy_response()
     }
 

@@ -97,6 +97,19 @@ impl Header {
     }
 }
 
+/// Why a shard is sent. A peer can cause any number of the last two kinds, so they yield to the first
+/// sends to other peers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum SendKind {
+    #[default]
+    First,
+    /// It replaces a first send of an open batch that a lost connection may have dropped. It keeps that
+    /// one's position among the messages for the same peer, whose later batches wait for this one.
+    Replacement,
+    /// It answers any other request for a fragment that was sent before.
+    Repeat,
+}
+
 #[derive(Clone, derive_more::Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     Header {
@@ -109,9 +122,9 @@ pub enum Message {
         index: u32,
         #[debug("{} bytes", bytes.len())]
         bytes: Bytes,
-        /// It answers a request for a fragment that was sent before. Only the sender's queue reads it.
+        /// Only the sender's queue reads it.
         #[borsh(skip)]
-        is_repeat: bool,
+        kind: SendKind,
     },
     /// Asks for the header and for all shards but those of the chunks in `received`, which ascend.
     Request {

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 
 pub use crate::fragment::{ErasureCode, Fragment, decode_chunk};
 pub use crate::job::TransferOutput as JobOutput;
-pub use crate::message::transfer::{ChunkSummary, Header, Message, ObjectId, Part};
+pub use crate::message::transfer::{ChunkSummary, Header, Message, ObjectId, Part, SendKind};
 
 use crate::blob::Blob;
 use crate::context::Context;
@@ -127,6 +127,12 @@ impl Transfers {
         self.downloads.record_loss(self.retired_batch);
         self.downloads.handle_connected(context.now, peer);
         self.uploads.handle_connected(context.now, peer);
+    }
+
+    /// The driver may have dropped the messages for `peer`. A peer that merely asks to resynchronize gets
+    /// no [`SendKind::Replacement`], which would delay its first sends.
+    pub fn handle_lost_connection(&mut self, peer: Peer) {
+        self.uploads.handle_lost_connection(self.retired_batch, peer);
     }
 
     /// Sends this member's fragment of a trusted object to the members that need it.

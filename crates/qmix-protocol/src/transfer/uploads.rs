@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::route::{is_push_receiver, is_shard_sender, may_send};
-use super::{ErasureCode, Fragment, JobOutput, Message, ObjectId, Part};
+use super::{ErasureCode, Fragment, JobOutput, Message, ObjectId, Part, SendKind};
 use crate::blob::Blob;
 use crate::context::Context;
 use crate::driver::{Action, Job, Work};
@@ -18,6 +18,8 @@ struct Upload {
     /// The peers that were sent the fragment, with the time before which a request may have crossed
     /// it in flight.
     repeat_times: BTreeMap<Peer, Time>,
+    /// Those of them whose connection was lost since, until they request the fragment.
+    disconnected_peers: BTreeSet<Peer>,
     /// The peers that need no push.
     done_peers: BTreeSet<Peer>,
 }
@@ -29,7 +31,7 @@ fn send_fragment(
     object: ObjectId,
     Fragment { header, shards }: &Fragment,
     received: &[u32],
-    is_repeat: bool,
+    kind: SendKind,
 ) {
     context.send(to, Message::Header { object, header: header.clone() });
     // A chunk needs only some senders, so more senders finish sooner if each starts elsewhere.
@@ -37,7 +39,7 @@ fn send_fragment(
     for index in (start..shards.len()).chain(0..start) {
         let (index, bytes) = (index as u32, shards[index].clone());
         if received.binary_search(&index).is_err() {
-            context.send(to, Message::Shard { object, index, bytes, is_repeat });
+            context.send(to, Message::Shard { object, index, bytes, kind });
         }
     }
 }
@@ -64,7 +66,7 @@ impl Uploads {
                 && upload.repeat_times.insert(peer, context.now + RETRY_INTERVAL).is_none()
                 && is_shard_sender(context, object)
             {
-                send_fragment(context, peer, object, &fragment, &[], false);
+                send_fragment(context, peer, object, &fragment, &[], SendKind::First);
             } else {
                 // It attests the object, and shows the peer that this member takes part.
                 context.send(peer, Message::Header { object, header: fragment.header.clone() });
@@ -87,13 +89,17 @@ impl Uploads {
         }
         let (now, blob) = (context.now, get_blob(object));
         // The certified block may have replaced a fork since the fragment was encoded.
-        if let Some(Upload { fragment: Some(fragment), repeat_times, .. }) =
+        if let Some(Upload { fragment: Some(fragment), repeat_times, disconnected_peers, .. }) =
             self.uploads.get_mut(&object)
             && blob.as_ref().is_none_or(|blob| fragment.header.describes_blob(blob))
         {
             if repeat_times.get(&from).is_none_or(|&time| time <= now) {
-                let is_repeat = repeat_times.insert(from, now + RETRY_INTERVAL / 2).is_some();
-                send_fragment(context, from, object, fragment, received, is_repeat);
+                let kind = match repeat_times.insert(from, now + RETRY_INTERVAL / 2) {
+                    None => SendKind::First,
+                    Some(_) if disconnected_peers.remove(&from) => SendKind::Replacement,
+                    Some(_) => SendKind::Repeat,
+                };
+                send_fragment(context, from, object, fragment, received, kind);
             }
         } else if let Some(blob) = blob {
             let waiting_peers = &mut self.uploads.entry(object).or_default().waiting_peers;
@@ -161,6 +167,15 @@ impl Uploads {
     pub fn handle_connected(&mut self, now: Time, peer: Peer) {
         for upload in self.uploads.values_mut() {
             upload.repeat_times.entry(peer).and_modify(|time| *time = now);
+        }
+    }
+
+    pub fn handle_lost_connection(&mut self, retired_batch: BatchNumber, peer: Peer) {
+        for (object, upload) in &mut self.uploads {
+            let is_retired = matches!(*object, ObjectId::Batch(batch, _) if batch <= retired_batch);
+            if !is_retired && upload.repeat_times.contains_key(&peer) {
+                upload.disconnected_peers.insert(peer);
+            }
         }
     }
 

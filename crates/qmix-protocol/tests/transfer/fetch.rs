@@ -74,7 +74,7 @@ fn late_shard_of_a_replaced_fork_is_not_reported_as_misbehavior() {
     group.deliver_message(
         2,
         0,
-        Message::Shard { object: BLOCK, index: 0, bytes, is_repeat: false },
+        Message::Shard { object: BLOCK, index: 0, bytes, kind: Default::default() },
     );
     store_object(&mut group, &[4, 5, 6], BLOCK, &block);
     group.run_for(ONE_FETCH);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use qmix_protocol::Message::Transfer;
-use qmix_protocol::transfer::{Message, Missing, ObjectId, Part};
+use qmix_protocol::transfer::{Message, Missing, ObjectId, Part, SendKind};
 use qmix_protocol::window::RETRY_INTERVAL;
 use qmix_protocol::{Action, BatchNumber, MemberIndex, Peer};
 
@@ -64,7 +64,7 @@ fn fill_push_budget(group: &mut Group, sender: u8) {
             object: build_step(2),
             index,
             bytes: vec![0; length].into(),
-            is_repeat: false,
+            kind: Default::default(),
         };
         group.deliver_message(sender, JOINER, shard);
     }
@@ -110,7 +110,8 @@ fn junk_under_the_name_of_an_object_does_not_displace_its_shards() {
     for junk_index in [0, 1000] {
         let (mut group, blob) = (Group::new(), build_blob(1, 192_000, 19_200));
         let bytes = vec![0; blob.byte_count()].into();
-        let junk = Message::Shard { object: STEP, index: junk_index, bytes, is_repeat: false };
+        let junk =
+            Message::Shard { object: STEP, index: junk_index, bytes, kind: Default::default() };
         group.deliver_message(0, JOINER, junk);
         for holder in [0, 1, 3] {
             let header = encode_fragment(&blob, holder).header;
@@ -131,19 +132,18 @@ fn flood_of_requests_gets_one_first_send_and_a_repeat_per_second() {
     // The peer declines the push, so its first request gets the first send.
     group.deliver_message(JOINER, 0, Message::Done { object: STEP });
     group.push_blob(&[0], STEP, &blob);
-    let mut repeat_flags = Vec::new();
+    let mut kinds = Vec::new();
     for _ in 0..30 {
         group.deliver_message(JOINER, 0, Message::Request { object: STEP, received: vec![] });
         group.deliver_message(JOINER, 0, Message::Done { object: STEP });
         for action in group.get_node(0).context.take_actions().0 {
-            if let Action::Send { message: Transfer(Message::Shard { is_repeat, .. }), .. } = action
-            {
-                repeat_flags.push(is_repeat);
+            if let Action::Send { message: Transfer(Message::Shard { kind, .. }), .. } = action {
+                kinds.push(kind);
             }
         }
         group.run_for(Duration::from_millis(100));
     }
-    assert_eq!(repeat_flags, [false, true, true]);
+    assert_eq!(kinds, [SendKind::First, SendKind::Repeat, SendKind::Repeat]);
 }
 
 #[test]

@@ -92,7 +92,7 @@ fn wrong_shard_ahead_of_the_headers_is_blamed_on_its_sender() {
         group.deliver_message(
             holder,
             JOINER,
-            Message::Shard { object: STEP, index: 0, bytes, is_repeat: false },
+            Message::Shard { object: STEP, index: 0, bytes, kind: Default::default() },
         );
     }
     for holder in HOLDERS {
@@ -136,7 +136,8 @@ fn later_step_is_requested_again_only_once_the_shards_of_earlier_ones_stop() {
     group.push_blob(&[0], build_step(2), &blob);
     group.get_node(JOINER).is_disconnected = false;
     for index in 0..6 {
-        let shard = Message::Shard { object: STEP, index, bytes: "".into(), is_repeat: false };
+        let shard =
+            Message::Shard { object: STEP, index, bytes: "".into(), kind: Default::default() };
         group.deliver_message(0, JOINER, shard);
         group.run_for(RETRY_INTERVAL / 2);
     }
@@ -151,8 +152,12 @@ fn member_that_holds_neither_layer_can_neither_attest_nor_request_the_step() {
     group.push_blob(&[0, 1], STEP, &blob);
     let Fragment { header, mut shards } = encode_fragment(&blob, OUTSIDER);
     group.deliver_message(OUTSIDER, JOINER, Message::Header { object: STEP, header });
-    let shard =
-        Message::Shard { object: STEP, index: 0, bytes: shards.remove(0), is_repeat: false };
+    let shard = Message::Shard {
+        object: STEP,
+        index: 0,
+        bytes: shards.remove(0),
+        kind: Default::default(),
+    };
     group.deliver_message(OUTSIDER, JOINER, shard);
     group.deliver_message(OUTSIDER, 0, Message::Request { object: STEP, received: vec![] });
     group.run_until_idle();

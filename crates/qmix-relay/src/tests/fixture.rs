@@ -61,7 +61,7 @@ pub fn build_message(sequence_number: u64, bulk_bytes: Option<usize>) -> Message
         None => transfer::Message::Done { object },
         Some(length) => {
             let bytes = Bytes::from(vec![sequence_number as u8; length]);
-            transfer::Message::Shard { object, index: 0, bytes, is_repeat: false }
+            transfer::Message::Shard { object, index: 0, bytes, kind: Default::default() }
         }
     })
 }

@@ -146,8 +146,12 @@ async fn oldest_batch_gets_the_uplink_whichever_peers_it_is_for() {
 fn send_repeats(peer_index: usize, batch: u64, shard_count: u32) -> impl Iterator<Item = Action> {
     let (object, bytes) = (ObjectId::Batch(BatchNumber(batch), Part::Hashes), &[0; 100_000][..]);
     (0..shard_count).map(move |index| {
-        let shard =
-            transfer::Message::Shard { object, index, bytes: bytes.into(), is_repeat: true };
+        let shard = transfer::Message::Shard {
+            object,
+            index,
+            bytes: bytes.into(),
+            kind: transfer::SendKind::Repeat,
+        };
         send_to(peer_index, Message::Transfer(shard))
     })
 }

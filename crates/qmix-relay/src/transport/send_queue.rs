@@ -116,7 +116,7 @@ impl SendQueue {
 
 #[cfg(test)]
 mod tests {
-    use qmix_protocol::transfer::{self, Part};
+    use qmix_protocol::transfer::{self, Part, SendKind};
     use qmix_protocol::{BatchNumber, Message};
 
     use super::*;
@@ -126,16 +126,16 @@ mod tests {
     }
 
     fn build_shard(batch: u64, index: u32) -> QueuedMessage {
-        build_message(batch, index, false)
+        build_message(batch, index, SendKind::First)
     }
 
     fn build_repeat(batch: u64, index: u32) -> QueuedMessage {
-        build_message(batch, index, true)
+        build_message(batch, index, SendKind::Repeat)
     }
 
-    fn build_message(batch: u64, index: u32, is_repeat: bool) -> QueuedMessage {
+    fn build_message(batch: u64, index: u32, kind: SendKind) -> QueuedMessage {
         let (object, bytes) = (build_object(batch), vec![0].into());
-        let message = transfer::Message::Shard { object, index, bytes, is_repeat }.into();
+        let message = transfer::Message::Shard { object, index, bytes, kind }.into();
         QueuedMessage { message, encoded_length: 100 }
     }
 
@@ -166,8 +166,8 @@ mod tests {
         let queue = SendQueue::new(usize::MAX);
         for (index, (step, slice)) in (0..).zip([(1, 0), (1, 7), (3, 0), (3, 7), (9, 0)]) {
             let object = ObjectId::Batch(BatchNumber(1), Part::Step { step, slice });
-            let (bytes, is_repeat) = (vec![0].into(), false);
-            let message = transfer::Message::Shard { object, index, bytes, is_repeat }.into();
+            let (bytes, kind) = (vec![0].into(), SendKind::First);
+            let message = transfer::Message::Shard { object, index, bytes, kind }.into();
             assert!(queue.push_message(QueuedMessage { message, encoded_length: 100 }));
         }
         assert_eq!(drain_shards(&queue), [0, 2, 1, 4, 3].map(|index| Some((1, index))));
@@ -189,6 +189,22 @@ mod tests {
         let queue = SendQueue::new(usize::MAX);
         assert!(queue.push_message(build_repeat(1, 0)) && queue.push_message(build_shard(2, 0)));
         assert!(queue.get_first_priority() == Some(Priority::FirstSend(Some(build_object(2)))));
+    }
+
+    #[test]
+    fn replacement_precedes_later_batches_once_and_yields_to_other_peers() {
+        let queue = SendQueue::new(usize::MAX);
+        for message in
+            [build_repeat(1, 0), build_repeat(3, 0), build_shard(2, 0), build_shard(4, 0)]
+        {
+            assert!(queue.push_message(message));
+        }
+        for kind in [SendKind::Replacement, SendKind::Replacement, SendKind::Repeat] {
+            assert!(queue.push_message(build_message(3, 0, kind)));
+        }
+        assert!(queue.pop_message().is_some_and(|queued| !queued.message.is_repeat()));
+        assert!(queue.get_first_priority() == Some(Priority::Repeat));
+        assert_eq!(drain_shards(&queue), [Some((3, 0)), Some((4, 0)), Some((1, 0))]);
     }
 
     #[test]

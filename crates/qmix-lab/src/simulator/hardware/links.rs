@@ -205,7 +205,7 @@ mod tests {
     /// Queues a shard of 600 bytes.
     fn queue_shard(links: &mut Links, path: Path, batch: u64) {
         let (object, bytes) = (build_object(batch), "".into());
-        let shard = transfer::Message::Shard { object, index: 0, bytes, is_repeat: false };
+        let shard = transfer::Message::Shard { object, index: 0, bytes, kind: Default::default() };
         links.queue_message(path, 60.0, 10.0, shard.into());
     }
 
