@@ -36,3 +36,8 @@ link. Seconds from the receipt, median / slowest. Runs are deterministic.
 | 4, 6 | 21.3 / 24.1 | 20.8 / 23.5 | 21.6 / 25.8 | 20.7 / 24.2 |
 | 5, 6 | 20.8 / 23.1 | 20.0 / 22.4 | 20.9 / 25.3 | 20.3 / 24.2 |
 | Mean | 22.0 / 25.0 | 21.1 / 24.0 | 22.1 / 26.7 | 21.1 / 25.4 |
+
+## Cost
+
+Encrypting and hashing a packet takes a last holder 0.9 µs, and decrypting and hashing it takes a receiver 1.2 µs: medians of seven runs of 12,800
+packets on one thread of a shared machine. That is 26 µs per tip for the whole cascade, or 0.3% of the relays' CPU time in release 0.4.

@@ -50,3 +50,14 @@ epochs of 20 s. Seconds from the receipt to the slowest tip, without and with th
 | Mean | 24.7, 24.3 | 25.0, 24.6 | 28.9, 28.4 |
 
 It costs each exit member one more BLS signature and verification per batch. The two non-holders no longer compute the bucket root.
+
+## Tried and dropped
+
+The holders could sign on three attestations too, before their own merge and sync. I expected that to help when one holder and one
+non-holder are faulty, since the quorum then needs the last joiner. Under `flood` and `stall`, six pairs took 27.9 s on average and 28.6 s
+at worst, with and without it.
+
+## On real relays
+
+21 relays at 30 tips/s delivered every tip with `tamper` in the entry, `withhold` in the middle and `equivocate` at the exit, by two holders each.
+`newsroom fetch` of release 0.4 got a tip from a devnet whose exit had lost two holders.
