@@ -2,6 +2,7 @@
 //!
 //! Every write, copy or restore of the blob's file changes its inode number or its change time, which
 //! the record holds. A missing or damaged record only costs a read of the blob, so it is not synced.
+//! See `journal/epoch-archives.md`.
 
 use std::fs::{self, Metadata};
 use std::io::{self, Write};
