@@ -38,12 +38,10 @@ those tips' times may be too high. A batch's critical path does not include the 
 |---|---|---|---|---|---|---|---|
 | 0.4, `silent` | 16.32 | 6.92 | 7.41 | 0.53 | 1.15 | 0.09 | 0.21 |
 | 737ad440, `silent` | 12.61 | 6.24 | 4.87 | 0.40 | 0.78 | 0.09 | 0.23 |
-| 737ad440, `flood` and `stall` | 13.86 | 5.35 | 6.94 | 0.30 | 0.83 | 0.09 | 0.28 |
-| Its slowest batch | 18.60 | 1.57 | 16.04 | 0.27 | 0.54 | 0.17 | 0.01 |
 
 So the path became 3.7 s shorter, mostly by less waiting for links. That wait is still the largest part that a design can
-remove, although the busiest relay sent only 52% of its bandwidth on average: a batch's transfers come in bursts. Under a
-flood, it is 86% of the slowest batch's path. Computing is 3% of the path.
+remove, although the busiest relay sent only 52% of its bandwidth on average: a batch's transfers come in bursts. Computing is
+3% of the path. The flood's run has no row: that build's trace followed the flooders' junk, and so overstated the wait.
 
 The relays' CPU time per tip did not fall at this MTU: 7.9 ms against 7.8 ms, in one run each.
 
