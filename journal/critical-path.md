@@ -63,6 +63,9 @@ links of 50 ms.
 - **The latest input about a slice was the cause.** Under `flood` that was often a junk shard or a request. The path then
   led through a flooder's full queue, and showed 3.6 s of waiting for links where there are 2.0. The flooders' traces
   also took over 5 MB. Junk is now ignored, a finished job outranks a message, and a message is recorded at most three times.
+  The first run on 21 machines under a flood still had this error, and its slowest batch seemed to wait 16 s for links.
+  Its traces have hops of up to 100 s, from repeated requests that hid a timer. A request or a repetition now causes only
+  an action with its own subject.
 
 ## Cost
 
@@ -73,6 +76,8 @@ functions and its reads of `/proc` had 0.3% of the samples. No run compared the 
 
 - Inputs that arrive in one round of 3 ms, or during one stall, cannot be told apart. The path may then follow a
   neighbouring chain that ended at the same time.
+- A cheater's late message can be such an input. Under `flood` and `stall`, two hops of 2 s from cheaters remained on
+  the paths of 12 batches, and may not have been critical.
 - A timer's start is a guess, so up to one link delay can move between the two columns.
 - The time in the input queue, and the transport's computing, count as waiting for the link. Jobs that share the pool
   with each other count as computing while the machine has idle cores.

@@ -60,7 +60,10 @@ impl Cause {
 /// Returns the index of the likeliest cause of `effect`, and of the latest among equals.
 pub fn select_cause(causes: &[Cause], effect: Subject) -> Option<usize> {
     let rank_cause = |cause: &Cause| match cause.subject.rank_as_cause(effect) {
-        rank if cause.kind == InputKind::RepeatOrRequest => (rank.min(1), cause.kind),
+        // A flood has one of these in every poll, which would hide each timer.
+        _ if cause.kind == InputKind::RepeatOrRequest => {
+            (u8::from(cause.subject == effect), cause.kind)
+        }
         rank => (rank, cause.kind),
     };
     let ranks = causes.iter().map(rank_cause).zip(0..);
@@ -108,6 +111,14 @@ mod tests {
         assert_eq!(select_among(&inputs, Topic::Slice(1)), Some(0));
         assert_eq!(select_among(&inputs[2..], Topic::Slice(1)), None);
         assert_eq!(select_among(&inputs, Topic::Timeout), None);
+    }
+
+    #[test]
+    fn request_causes_only_an_action_with_its_own_subject() {
+        let inputs = [Topic::Other, Topic::Data].map(|topic| (5, topic, RepeatOrRequest));
+        assert_eq!(select_among(&inputs, Topic::Data), Some(1));
+        assert_eq!(select_among(&inputs, Topic::Agreement), None);
+        assert_eq!(select_among(&inputs, Topic::Slice(1)), None);
     }
 
     #[test]

@@ -68,7 +68,9 @@ impl Subject {
                 _ => 3,
             },
             // Batches are decided and filtered in order.
-            (Agreement, Agreement) | (Data, Data) => u8::from(self.batch < effect.batch),
+            (Agreement, Agreement) | (Data, Data) => {
+                u8::from(self.batch.map(|batch| batch.wrapping_add(1)) == effect.batch)
+            }
             _ => 0,
         }
     }
