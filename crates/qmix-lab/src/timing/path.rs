@@ -77,23 +77,26 @@ impl<'a> CausalGraph<'a> {
         }
         for (receiver, trace) in traces {
             for &(time_ms, reception) in &trace.probes {
-                let first_send = graph.iter_sends(receiver, reception).next();
+                let time = trace.to_seconds(time_ms);
+                // A later send is a repetition, and the sender's trace lacks the first one.
+                let first_send = (graph.iter_sends(receiver, reception).next())
+                    .filter(|send| send.0 <= time + CLOCK_TOLERANCE_SECONDS);
                 let Some((send_time, _)) = first_send else { continue };
                 let link = (get_sender(receiver, reception), receiver);
                 let delay = graph.link_delays.entry(link).or_insert(f64::INFINITY);
-                *delay = delay.min(trace.to_seconds(time_ms) - send_time);
+                *delay = delay.min(time - send_time);
             }
         }
         graph
     }
 
-    /// Lowers the delays of the links from `sender` to those that it emulates, by the peer's name. It
+    /// Sets the delays of the links from `sender` to those that it emulates, by the peer's name. It
     /// holds each datagram itself, so its stalls can delay every probe.
     pub fn apply_emulated_delays(&mut self, sender: RelayId, delays_ms: &BTreeMap<String, u32>) {
         for (&(_, receiver), delay) in self.link_delays.iter_mut().filter(|item| item.0.0 == sender)
         {
             let delay_ms = delays_ms.get(&receiver.to_string()).copied().unwrap_or(0);
-            *delay = delay.min(f64::from(delay_ms) / 1e3);
+            *delay = f64::from(delay_ms) / 1e3;
         }
     }
 
@@ -292,6 +295,14 @@ mod tests {
         let mut traces = build_traces(0);
         traces[1].probes[0].0 = 1500;
         assert_eq!(measure_path(&traces, 0.5), [600, 0, 200, 0, 400, 300, 0]);
+    }
+
+    #[test]
+    fn probe_whose_first_send_is_missing_measures_no_delay() {
+        let mut traces = build_traces(0);
+        traces[1].probes.push((200, build_reception(SHARD_KEY, 0)));
+        let graph = CausalGraph::new(RELAYS.into_iter().zip(&traces));
+        assert_eq!(graph.compute_mean_link_delay(), Some(0.1));
     }
 
     #[test]

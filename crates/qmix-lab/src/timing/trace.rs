@@ -20,7 +20,7 @@ const BURST_SECONDS: f64 = 20.0;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, EnumCount, VariantArray)]
 #[serde(rename_all = "snake_case")]
 pub enum Category {
-    /// The shortest time that a message took on the link, or its emulated delay if that is less.
+    /// The link's emulated delay, or on a real network the shortest time that a message took.
     LinkDelay,
     /// The rest of a message's time: queues, pacing, transmission, retransmissions and jitter.
     LinkWait,
