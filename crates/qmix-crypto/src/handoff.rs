@@ -3,12 +3,12 @@
 //! The first chunk of a ciphertext is the hash of its key, so a wrong key costs the receiver one hash.
 //! Each further chunk is one chunk of the output under AES-128-GCM, with its index as the nonce.
 
-use aws_lc_rs::aead::NONCE_LEN;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 
 use crate::layout::TAG_BYTES;
 use crate::one_time_cipher::OneTimeCipher;
+use crate::primitives::NONCE_BYTES;
 use crate::secret::SecretBytes;
 use crate::{Chunk, Digest, LayerSecret, hash_bytes};
 
@@ -59,7 +59,7 @@ impl HandoffKey {
     }
 
     fn create_cipher(&self, chunk_index: usize) -> OneTimeCipher {
-        let mut nonce = [0; NONCE_LEN];
+        let mut nonce = [0; NONCE_BYTES];
         nonce[..size_of::<u64>()].copy_from_slice(&(chunk_index as u64).to_le_bytes());
         OneTimeCipher { key: std::array::from_fn(|index| self.0.0[index]), nonce }
     }

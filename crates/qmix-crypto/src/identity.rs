@@ -3,7 +3,6 @@
 use std::fmt;
 use std::sync::Arc;
 
-use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use blst::min_sig;
 use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::edwards::CompressedEdwardsY;
@@ -12,8 +11,11 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::bls::{POSSESSION_CIPHERSUITE, SIGNATURE_CIPHERSUITE, derive_bls_secret};
+use crate::primitives::{Ed25519Key, verify_ed25519};
 use crate::{BlsSignature, BlsVerifyingKey, CryptoError, Digest};
 
+/// Precedes the seed in the DER encoding of an Ed25519 private key (RFC 8410).
+const PKCS8_PREFIX: [u8; 16] = [48, 46, 2, 1, 0, 48, 5, 6, 3, 43, 101, 112, 4, 34, 4, 32];
 const ED25519_DOMAIN: &str = "qmix v1 identity ed25519";
 const BLS_DOMAIN: &str = "qmix v1 identity bls";
 const FINGERPRINT_DOMAIN: &str = "qmix v1 identity fingerprint";
@@ -25,7 +27,7 @@ pub struct Signature(pub [u8; 64]);
 impl Signature {
     /// Returns whether this is the signature of the public key `signing_key` on `digest`.
     pub fn verify(&self, signing_key: &[u8; 32], digest: &Digest) -> bool {
-        UnparsedPublicKey::new(&ED25519, signing_key).verify(&digest.0, &self.0).is_ok()
+        verify_ed25519(signing_key, &digest.0, &self.0)
     }
 }
 
@@ -106,9 +108,13 @@ impl TryFrom<String> for PublicIdentity {
 #[derive(Clone)]
 pub struct IdentitySecret(Arc<IdentityKeys>);
 
+fn derive_ed25519_seed(seed: &[u8; 32]) -> Zeroizing<[u8; 32]> {
+    Zeroizing::new(blake3::derive_key(ED25519_DOMAIN, seed))
+}
+
 struct IdentityKeys {
     seed: Zeroizing<[u8; 32]>,
-    ed25519: Ed25519KeyPair,
+    ed25519: Ed25519Key,
     bls: min_sig::SecretKey,
     public: PublicIdentity,
 }
@@ -120,13 +126,11 @@ impl IdentitySecret {
 
     pub fn from_seed(seed: [u8; 32]) -> Self {
         let seed = Zeroizing::new(seed);
-        let ed25519_seed = Zeroizing::new(blake3::derive_key(ED25519_DOMAIN, &*seed));
-        let ed25519 = Ed25519KeyPair::from_seed_unchecked(&*ed25519_seed)
-            .expect("any 32 bytes are an Ed25519 seed");
+        let ed25519 = Ed25519Key::from_seed(&derive_ed25519_seed(&seed));
         let bls = derive_bls_secret(BLS_DOMAIN, &seed);
         let bls_key = bls.sk_to_pk().compress();
         let public = PublicIdentity {
-            signing_key: ed25519.public_key().as_ref().try_into().expect("the key has 32 bytes"),
+            signing_key: ed25519.get_public(),
             bls_key,
             possession_proof: bls.sign(&bls_key, POSSESSION_CIPHERSUITE, &[]).compress(),
         };
@@ -143,8 +147,7 @@ impl IdentitySecret {
 
     /// Signs `digest` with Ed25519.
     pub fn sign(&self, digest: &Digest) -> Signature {
-        let signature = self.0.ed25519.sign(&digest.0);
-        Signature(signature.as_ref().try_into().expect("the signature has 64 bytes"))
+        Signature(self.0.ed25519.sign(&digest.0))
     }
 
     pub fn sign_bls(&self, digest: &Digest) -> BlsSignature {
@@ -153,7 +156,7 @@ impl IdentitySecret {
 
     /// Returns the Ed25519 secret key as a PKCS #8 v1 document, for TLS. The caller must erase it.
     pub fn to_pkcs8_der(&self) -> Vec<u8> {
-        self.0.ed25519.to_pkcs8v1().expect("an Ed25519 key is encodable").as_ref().to_vec()
+        [&PKCS8_PREFIX[..], &*derive_ed25519_seed(&self.0.seed)].concat()
     }
 }
 

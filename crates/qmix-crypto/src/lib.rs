@@ -21,6 +21,7 @@ mod one_time;
 mod one_time_cipher;
 pub mod packet;
 mod peeler;
+pub mod primitives;
 mod reply;
 mod secret;
 mod sort;

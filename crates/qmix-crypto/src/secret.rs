@@ -2,8 +2,8 @@
 
 use std::fmt;
 
-use aws_lc_rs::constant_time::verify_slices_are_equal;
 use borsh::{BorshDeserialize, BorshSerialize};
+use subtle::ConstantTimeEq;
 use zeroize::ZeroizeOnDrop;
 
 /// Exceeds the stack depth of a key derivation or an X25519 operation.
@@ -47,7 +47,7 @@ impl SecretBytes {
 
 impl PartialEq for SecretBytes {
     fn eq(&self, other: &Self) -> bool {
-        verify_slices_are_equal(&*self.0, &*other.0).is_ok()
+        self.0.ct_eq(&*other.0).into()
     }
 }
 

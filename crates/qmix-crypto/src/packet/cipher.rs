@@ -8,10 +8,10 @@
 
 use aes::cipher::{BlockCipherDecrypt, BlockCipherEncrypt, KeyInit, KeyIvInit, StreamCipher};
 use aes::{Aes128Dec, Aes128Enc};
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ctr::Ctr32BE;
 
 use crate::key_exchange::BodyKey;
+use crate::primitives::{Aes128Gcm, NONCE_BYTES};
 
 type Head = [u8; 16];
 
@@ -37,16 +37,13 @@ fn split_body(body: &mut [u8]) -> (&mut Head, &mut [u8]) {
 
 /// Adds the GMAC of `tail` to `head`.
 fn add_hash(key: &[u8; 16], tail: &[u8], head: &mut Head) {
-    let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, key).expect("the key has 16 bytes"));
-    let nonce = Nonce::assume_unique_for_key([0; NONCE_LEN]);
-    let tag = (key.seal_in_place_separate_tag(nonce, Aad::from(tail), &mut []))
-        .expect("a body is far below the AES-GCM length limit");
-    head.iter_mut().zip(tag.as_ref()).for_each(|(byte, tag_byte)| *byte ^= tag_byte);
+    let tag = Aes128Gcm::new(key).seal([0; NONCE_BYTES], tail, &mut []);
+    head.iter_mut().zip(tag).for_each(|(byte, tag_byte)| *byte ^= tag_byte);
 }
 
 /// Adds the key stream of AES-GCM to `tail`, with the start of `head` as the nonce.
 fn add_key_stream(key: &[u8; 16], head: &Head, tail: &mut [u8]) {
     let mut first_block = *head;
-    first_block[NONCE_LEN..].copy_from_slice(&2_u32.to_be_bytes());
+    first_block[NONCE_BYTES..].copy_from_slice(&2_u32.to_be_bytes());
     Ctr32BE::<Aes128Enc>::new(key.into(), &first_block.into()).apply_keystream(tail);
 }

@@ -1,6 +1,5 @@
 //! Construction of posted packets from bodies.
 
-use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use rand::CryptoRng;
 use sha2::{Digest as _, Sha512};
 use zeroize::Zeroizing;
@@ -9,6 +8,7 @@ use super::BODY_BYTES;
 use super::cipher::wrap_body;
 use super::posted::compute_signed_digest;
 use crate::key_exchange::SenderChain;
+use crate::primitives::Ed25519Key;
 use crate::secret::run_and_erase_stack;
 use crate::x25519::{BLOCK_POINT_COUNT, Scalar, generate_scalar, read_point};
 use crate::{EnvelopeKeys, LayerContext, SealContext};
@@ -61,10 +61,9 @@ pub fn sign_packet(rng: &mut impl CryptoRng, context: &SealContext, body: &[u8])
 }
 
 fn build_posted_packet(private_key: &[u8; 32], context: &SealContext, body: &[u8]) -> Vec<u8> {
-    let key_pair = Ed25519KeyPair::from_seed_unchecked(private_key)
-        .expect("any 32 bytes are an Ed25519 private key");
+    let key_pair = Ed25519Key::from_seed(private_key);
     let signature = key_pair.sign(&compute_signed_digest(context, body).0);
-    [key_pair.public_key().as_ref(), signature.as_ref(), body].concat()
+    [&key_pair.get_public()[..], &signature, body].concat()
 }
 
 /// Returns the secret scalar of an Ed25519 `private_key` (RFC 8032), which X25519 clamps alike.

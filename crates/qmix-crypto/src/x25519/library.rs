@@ -1,6 +1,5 @@
-//! The portable backend, on AWS-LC and curve25519-dalek.
+//! The backend for any processor, on [`crate::primitives`] and curve25519-dalek.
 
-use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};
 use curve25519_dalek::Scalar as ReducedScalar;
 use curve25519_dalek::scalar::clamp_integer;
 use subtle::{Choice, ConditionallySelectable};
@@ -9,18 +8,18 @@ use zeroize::Zeroizing;
 use super::uniform::{UniformEncoding, decode_point};
 use super::{
     Backend, DirectChain, Exchanges, LayerVisitor, PeelingChain, Point, Scalar, WrappingKeys,
-    read_point,
 };
+use crate::primitives::X25519Key;
 
 /// Multiplies the generator by `scalar`.
 pub(crate) fn compute_public_key(scalar: &Scalar) -> Point {
-    get_public_key(&import_scalar(scalar))
+    X25519Key::new(scalar).get_public()
 }
 
 /// Returns the products of `scalar` with the generator and with `recipient`.
 pub(crate) fn encapsulate(scalar: &Scalar, recipient: &Point) -> (Point, Zeroizing<Point>) {
-    let key = import_scalar(scalar);
-    (get_public_key(&key), multiply_point(&key, recipient).into())
+    let key = X25519Key::new(scalar);
+    (key.get_public(), key.multiply_point(recipient).into())
 }
 
 pub(super) struct Library;
@@ -31,15 +30,15 @@ impl Backend for Library {
     }
 
     fn multiply_all(&self, scalar: &Scalar, points: &[Point]) -> Zeroizing<Vec<Point>> {
-        let key = import_scalar(scalar);
-        Zeroizing::new(points.iter().map(|point| multiply_point(&key, point)).collect())
+        let key = X25519Key::new(scalar);
+        Zeroizing::new(points.iter().map(|point| key.multiply_point(point)).collect())
     }
 
     fn multiply_pairs(&self, scalars: &[Scalar], points: &[Point]) -> Zeroizing<Vec<Point>> {
         let products = scalars
             .iter()
             .zip(points)
-            .map(|(scalar, point)| multiply_point(&import_scalar(scalar), point));
+            .map(|(scalar, point)| X25519Key::new(scalar).multiply_point(point));
         Zeroizing::new(products.collect())
     }
 
@@ -63,20 +62,6 @@ impl Backend for Library {
     fn prepare_wrapping(&self, layer_keys: &[Point]) -> Box<dyn WrappingKeys> {
         Box::new(LibraryKeys(layer_keys.to_vec()))
     }
-}
-
-fn import_scalar(scalar: &Scalar) -> PrivateKey {
-    PrivateKey::from_private_key(&X25519, scalar).expect("any 32 bytes are an X25519 secret key")
-}
-
-fn get_public_key(key: &PrivateKey) -> Point {
-    read_point(key.compute_public_key().expect("an X25519 key has a public key").as_ref())
-}
-
-fn multiply_point(key: &PrivateKey, point: &Point) -> Point {
-    // AWS-LC reports an all-zero product as an error.
-    agreement::agree(key, UnparsedPublicKey::new(&X25519, point), (), |bytes| Ok(read_point(bytes)))
-        .unwrap_or_default()
 }
 
 struct LibraryKeys(Vec<Point>);

@@ -8,7 +8,7 @@ mod cover;
 mod tagging;
 mod uniformity;
 
-use qmix_crypto::LayerLayout;
+use qmix_crypto::{LayerLayout, primitives};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 

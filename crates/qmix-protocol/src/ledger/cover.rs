@@ -2,9 +2,9 @@
 
 use std::io::{self, Read};
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use qmix_crypto::primitives::open_aes_256_gcm;
 use qmix_crypto::{Chunk, Digest};
 
 use crate::blob::BlobId;
@@ -47,11 +47,8 @@ impl RevealedCover {
 
     /// Returns `None` if `ciphertext` does not authenticate.
     pub fn decrypt_packets(&self, ciphertext: &Chunk) -> Option<Bytes> {
-        let key = UnboundKey::new(&AES_256_GCM, &self.key).expect("the key has 32 bytes");
-        let nonce = Nonce::assume_unique_for_key([0; NONCE_LEN]);
         let mut buffer = ciphertext.bytes().to_vec();
-        let length =
-            LessSafeKey::new(key).open_in_place(nonce, Aad::empty(), &mut buffer).ok()?.len();
+        let length = open_aes_256_gcm(&self.key, Default::default(), &mut buffer)?;
         Some(Bytes::from(buffer).slice(..length))
     }
 }

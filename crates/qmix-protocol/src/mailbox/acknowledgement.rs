@@ -1,7 +1,7 @@
 //! A newsroom's signed permission to delete its bucket's entries.
 
-use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use borsh::{BorshDeserialize, BorshSerialize};
+use qmix_crypto::primitives::Ed25519Key;
 use qmix_crypto::{Digest, Signature, hash_value};
 
 use crate::ids::{BatchNumber, CascadeId};
@@ -18,7 +18,7 @@ pub struct Acknowledgement {
 impl Acknowledgement {
     pub fn verify(&self, network: Digest, cascade: CascadeId) -> bool {
         let digest = hash_acknowledgement(network, cascade, self.batch);
-        UnparsedPublicKey::new(&ED25519, &self.key).verify(&digest.0, &self.signature.0).is_ok()
+        self.signature.verify(&self.key, &digest)
     }
 }
 
@@ -29,15 +29,15 @@ fn hash_acknowledgement(network: Digest, cascade: CascadeId, batch: BatchNumber)
 /// The Ed25519 key that signs a mailbox's acknowledgements and replies. `Debug` shows the public
 /// key only.
 #[derive(Debug)]
-pub struct AcknowledgementSecret(Ed25519KeyPair);
+pub struct AcknowledgementSecret(Ed25519Key);
 
 impl AcknowledgementSecret {
     pub fn from_seed(seed: &[u8; 32]) -> Self {
-        Self(Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are an Ed25519 seed"))
+        Self(Ed25519Key::from_seed(seed))
     }
 
     pub fn get_public(&self) -> [u8; 32] {
-        self.0.public_key().as_ref().try_into().expect("the key has 32 bytes")
+        self.0.get_public()
     }
 
     pub fn sign(&self, network: Digest, cascade: CascadeId, batch: BatchNumber) -> Acknowledgement {
@@ -46,6 +46,6 @@ impl AcknowledgementSecret {
     }
 
     pub(crate) fn sign_digest(&self, digest: Digest) -> Signature {
-        Signature(self.0.sign(&digest.0).as_ref().try_into().expect("the signature has 64 bytes"))
+        Signature(self.0.sign(&digest.0))
     }
 }

@@ -1,6 +1,5 @@
 //! A sealed reply with its newsroom's signature.
 
-use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::{BUCKET_ENTRY_BYTES, Digest, SealContext, SealedReply, Signature, hash_value};
 
@@ -38,7 +37,7 @@ impl Reply {
 
     pub fn verify(&self, context: &SealContext) -> bool {
         let digest = self.compute_digest(context);
-        UnparsedPublicKey::new(&ED25519, &self.key).verify(&digest.0, &self.signature.0).is_ok()
+        self.signature.verify(&self.key, &digest)
     }
 
     fn compute_digest(&self, context: &SealContext) -> Digest {
