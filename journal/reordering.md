@@ -26,6 +26,8 @@ losses, and keeps its default thresholds.
 - **A loss** is counted at the timeout, and subtracted if the frame still comes. Without the subtraction, the first lateness of 50 ms
   cost 1% of parity for minutes.
 - **Parity frames have no sequence number,** so a lost one delays nothing. They name their block, and may arrive in any order.
+- **A repair after the timeout** is still passed on, and lengthens the timeout. At first it was dropped, so a sender that waited for a core lost a round trip.
+- **A frame over 2^20 ahead** does not move the window. A model reviewer found that a replay after the 32-bit numbers wrap would otherwise end all ordering.
 - **An MTU probe** waits its turn, since it would otherwise move quinn's 128 packets past the waiting datagrams.
 - **Reports come later** than before, by the timeout. A burst's repairs then often fell into the next, nearly empty round, and
   looked like congestion: at 2% loss, 3 of 12 test runs had a burst of 1.6 s instead of 0.4. The allowance of a round's last 150 ms now carries over.

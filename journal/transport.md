@@ -127,3 +127,52 @@ Seeds crossed connections whose TLS keys lasted for days, so a recording and a s
 The keys come from the kernel, because a generator in the process keeps the state that produced them. The TLS buffers now
 hold only ciphertext of seeds, so the padding that overwrote them is gone. In a run of `qmix-lab trace`, the memory of
 20 relays opened 0 of 220 sealed messages, and that of the control relay, which keeps its keys, all 25 of its own.
+
+## What limits one path
+
+The simulator assumed 170 Mbit/s per path, from the tunnels of the test machines. `link_benchmark` between two processes on a shared machine, with
+1 Gbit/s and an MTU of 1,500, one run each. The figure is the median Mbit/s of six bursts of 12 MB, over their time less the round trip.
+
+| Round trip | Loss | 0.4, without a cap | With [its own pacer](link-cpu.md), behind a queue of 25 ms |
+|---|---|---|---|
+| 600 ms | None | 250 | 360 |
+| 600 ms | 2% | 270 | 350 |
+| 100 ms | None | 520; the first burst 290 | 690; the first burst 320 |
+| 100 ms | 2% | 520 | 470 |
+
+So the limit is qmix's own. A connection starts at a third of the link, and its flow control window of 0.7 s at that rate keeps it there at 600 ms.
+Both follow from `LinkShare::peak_fraction`. They stay, because up to four senders share a joining member's downlink, and the next section shows
+that they already overflow it. Whether an Internet path carries such bursts without a policer's loss is a question for real machines.
+
+## A flooded downlink behind a short queue
+
+With 300 ms, 2% loss, queues of 25 ms and two flooding members, real relays were far slower than the simulator. A build that logged every round
+showed two faults at 800 tips/s on 400 Mbit/s:
+
+- **The rate ratcheted down.** The target's queue overflowed briefly in one round of seven, whoever caused it. Each time, every honest sender lost over a fifth of
+  its rate, and regained little. They ended at a tenth of the link, which is their mean demand, while the flooders kept their shares.
+- **Parity froze too low.** Datagrams counted when they were sent, and their losses a round trip later, so a young estimate was too low. Each congestion
+  then kept it for 5 s more. 37% of the rounds to the target had under 7% of parity, and lost a round trip to ordinary loss. With datagrams counted at their
+  acknowledgement, and the rounds between congestions counted too, that share fell about tenfold. By itself this did not change the slowest tip of a saturated run.
+
+The machine was too busy to rank controllers with real relays. So the production connections ran on a paused clock: eleven senders into one emulated downlink of
+200 Mbit/s, with the joins and handoffs of 500 tips/s at random times, and two flooders at their shares. The figure is the mean seconds of a join, less the link delay, over two or three seeds.
+
+| Controller | Flood | Flood, 30% more load | No flood | No flood, a tenth of the load, on a tenth of the stated link |
+|---|---|---|---|---|
+| As before | 2.3 | 4.7 | 1.1 | 1.5 |
+| The same behind a queue of 500 ms | 1.2 | | 0.6 | |
+| Never above the first rate | 2.3 | | 1.1 | |
+| A decrease by 5% instead of 20% | 2.2 | | 1.1 | |
+| At least 16% of parity | 2.4 | | | |
+| Undo an isolated decrease once | 2.0 | 4.3 | | |
+| Never below half of the first rate | 1.7 | 2.5 | 1.2 | 2.5 |
+| **Below half only after five congested rounds in a row** | **1.8** | **3.0** | **1.1** | **1.6** |
+
+Real relays on the same links, with links, load and cover at a fifth of 2,500 tips/s on 1 Gbit/s, in two simultaneous pairs at a load of about 100: the slowest tip
+took 44.6 and 35.8 s before, and 38.0 and 34.1 s after. The later build also resends a lost shard earlier. At a lower load the earlier build had taken 28.3 s, so these runs
+show only the direction.
+
+**What stands in the way.** Even without a flood, a short queue doubles a join's time. Transfers overlap at random, their rates add up to more than the link, and each overflow
+costs a round trip. Feedback cannot prevent that, since a transfer is shorter than a round trip. And the flooders' shares are sized for a full link, whatever the admission rate is,
+so they take about 40% of the target's downlink. Shares that follow the admission rate are the next thing to try.

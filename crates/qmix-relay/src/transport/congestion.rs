@@ -34,6 +34,13 @@ const REPORT_DELAY: Duration = Duration::from_millis(150);
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(150);
 /// After congestion, the rate is this fraction of the rate that the path carried.
 const DECREASE_FACTOR: f64 = 0.8;
+/// Other senders' bursts overflow a receiver's short queue now and then, whatever this rate is, and a
+/// busy connection needs about this fraction of its initial rate on average. So below it, the rate
+/// falls only once `PERSISTENT_ROUND_COUNT` loaded rounds in a row have had congestion.
+const RESERVED_RATE_FRACTION: f64 = 0.5;
+const PERSISTENT_ROUND_COUNT: u32 = 5;
+/// The utilization above which a round without congestion ends such a series.
+const MIN_LOADED_UTILIZATION: f64 = 0.25;
 /// A queue takes several rounds to drain. Meanwhile the rate keeps this fraction of what arrives.
 const DRAIN_FACTOR: f64 = 0.9;
 /// Each round without congestion adds this to the relative increase per round. The rate thus stays
@@ -84,9 +91,15 @@ pub struct RateController {
     pub pacing_limit: Arc<ByteRateLimit>,
     /// An upper bound, which each acknowledgement makes exact.
     in_flight_bytes: u64,
+    /// The datagrams that the current acknowledgement has covered so far.
+    acknowledged_count: usize,
     loss_credit_bytes: f64,
     max_rate: f64,
+    initial_rate: f64,
+    /// Only persistent congestion lowers `rate` below this. It then follows `rate` down and up again.
+    reserved_rate: f64,
     rate: f64,
+    congested_round_count: u32,
     increase: f64,
     /// The time of the last decrease of `rate`. Datagrams sent before it do not count in `round`.
     decrease_time: Instant,
@@ -111,9 +124,14 @@ impl RateController {
             monitor,
             pacing_limit: ByteRateLimit::new(rate, PACING_BURST).into(),
             in_flight_bytes: 0,
+            acknowledged_count: 0,
+
             loss_credit_bytes: MAX_LOSS_CREDIT_BYTES,
             max_rate,
             rate,
+            initial_rate: rate,
+            reserved_rate: RESERVED_RATE_FRACTION * rate,
+            congested_round_count: 0,
             increase: MAX_INCREASE,
             decrease_time: get_time(),
             round: Round::default(),
@@ -174,10 +192,19 @@ impl RateController {
                 if utilization > SATURATION { delivery_rate / self.rate } else { 1.0 - loss };
             // An outage loses everything at any rate, so the decrease is bounded.
             let reduced_rate = self.rate * DECREASE_FACTOR * carried_fraction.clamp(0.5, 1.0);
-            self.rate = reduced_rate.max(DRAIN_FACTOR * delivery_rate).min(self.rate);
+            self.congested_round_count += 1;
+            let is_persistent = self.congested_round_count >= PERSISTENT_ROUND_COUNT;
+            let min_rate = if is_persistent { 0.0 } else { self.reserved_rate };
+            self.rate = reduced_rate.max(DRAIN_FACTOR * delivery_rate).max(min_rate).min(self.rate);
+            self.reserved_rate = self.reserved_rate.min(self.rate);
             (self.increase, self.decrease_time) = (0.0, now);
         } else if queue_delay < MAX_QUEUE_DELAY.as_secs_f64() {
             self.monitor.confirm_estimate();
+            if utilization > MIN_LOADED_UTILIZATION {
+                self.congested_round_count = 0;
+                let reserved_rate = RESERVED_RATE_FRACTION * self.rate.min(self.initial_rate);
+                self.reserved_rate = self.reserved_rate.max(reserved_rate);
+            }
             if utilization > MIN_UTILIZATION {
                 let step =
                     if utilization > SATURATION { SATURATED_INCREASE_STEP } else { INCREASE_STEP };
@@ -216,11 +243,13 @@ impl Controller for RateController {
 
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, rtt: &RttEstimator) {
         self.rtt = rtt.get();
+        self.acknowledged_count += 1;
         self.record_delivery(now, sent, bytes);
     }
 
     fn on_end_acks(&mut self, now: Instant, in_flight: u64, is_app_limited: bool, _: Option<u64>) {
         self.in_flight_bytes = in_flight;
+        self.monitor.record_acknowledged(now, std::mem::take(&mut self.acknowledged_count));
         if is_app_limited {
             self.backlog.clear();
         }
@@ -348,6 +377,18 @@ mod tests {
     }
 
     #[test]
+    fn occasional_congestion_leaves_half_of_the_initial_rate() {
+        let mut path = Path::new(MAX_RATE);
+        let initial_rate = path.controller.rate;
+        for random_loss in [0.2, 0.2, 0.0].repeat(10) {
+            path.random_loss = random_loss;
+            path.run_rounds(1);
+        }
+        let relative_rate = path.controller.rate / initial_rate;
+        assert!((0.5..0.6).contains(&relative_rate), "{relative_rate}");
+    }
+
+    #[test]
     fn random_loss_does_not_lower_the_rate() {
         let mut path = Path { random_loss: 0.01, ..Path::new(MAX_RATE) };
         path.run_rounds(20);
@@ -379,9 +420,9 @@ mod tests {
 
     #[test]
     fn heavy_loss_lowers_the_rate_even_if_parity_repairs_it() {
-        let factor = run_small_rounds(|controller, _, now| {
+        let factor = run_small_rounds(|controller, _, _| {
             let report = LossReport { lost_count: 7, burst_count: 7, repaired_bytes: 10_000 };
-            controller.monitor.record_report(now, report);
+            controller.monitor.record_report(report);
         });
         assert!(factor < 0.2, "{factor}");
     }
@@ -394,7 +435,7 @@ mod tests {
             now += 2 * RTT;
             controller.record_delivery(now - RTT, now - 2 * RTT, byte_count);
             let report = LossReport { repaired_bytes, ..Default::default() };
-            controller.monitor.record_report(now, report);
+            controller.monitor.record_report(report);
             controller.update_rate(now);
         }
         assert_eq!(controller.rate, MAX_RATE);
@@ -407,7 +448,7 @@ mod tests {
         for (lost_bytes, is_expected) in [(10_000, true), (200_000, false), (1400, false)] {
             let lost_count = lost_bytes as i64 / 1400;
             let report = LossReport { lost_count, burst_count: 1, repaired_bytes: 0 };
-            controller.monitor.record_report(now + RTT, report);
+            controller.monitor.record_report(report);
             controller.on_congestion_event(now + RTT, now, false, lost_bytes);
             assert_eq!(controller.monitor.needs_parity(), is_expected, "{lost_bytes}");
         }

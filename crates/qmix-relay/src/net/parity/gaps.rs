@@ -24,10 +24,15 @@ struct Gap {
     detection_time: Instant,
 }
 
+/// Returns the gap that contains a frame, and its key.
+fn find_gap(gaps: &BTreeMap<u64, Gap>, sequence: u64) -> Option<(u64, Gap)> {
+    let (&start, &gap) = gaps.range(..=sequence).next_back()?;
+    (sequence < gap.end).then_some((start, gap))
+}
+
 /// Removes one frame from its gap, and returns the gap's `detection_time`.
 fn remove_frame(gaps: &mut BTreeMap<u64, Gap>, sequence: u64) -> Option<Instant> {
-    let (&start, &gap) =
-        gaps.range(..=sequence).next_back().filter(|item| sequence < item.1.end)?;
+    let (start, gap) = find_gap(gaps, sequence)?;
     gaps.remove(&start);
     let parts = [(start, Gap { end: sequence, ..gap }), (sequence + 1, gap)];
     gaps.extend(parts.into_iter().filter(|(start, gap)| *start < gap.end));
@@ -91,9 +96,13 @@ impl GapTracker {
         Some(detection_time)
     }
 
-    /// The frame counts as lost only if it does not arrive as well.
-    pub fn record_repair(&mut self, sequence: u64, byte_count: usize) {
-        self.repaired_lengths.insert(sequence, byte_count);
+    /// The frame counts as lost only if it does not arrive as well. A repair after the timeout, as when
+    /// the sender waits for a core, lengthens the timeout.
+    pub fn record_repair(&mut self, now: Instant, sequence: u64, byte_count: usize) {
+        match find_gap(&self.expired_gaps, sequence) {
+            Some((_, gap)) => self.update_timeout(now, now - gap.detection_time),
+            None => _ = self.repaired_lengths.insert(sequence, byte_count),
+        }
     }
 
     fn update_timeout(&mut self, now: Instant, lateness: Duration) {

@@ -12,7 +12,7 @@ use crate::net::get_time;
 
 /// The weight of a datagram in the estimate falls by a factor of e in this time.
 const HISTORY_DURATION: Duration = Duration::from_secs(60);
-/// The time after congestion during which losses are not counted, since parity would add load.
+/// The time after congestion during which only confirmed losses count, since parity would add load.
 const CONGESTION_HOLD_DURATION: Duration = Duration::from_secs(5);
 /// The estimate assumes this many delivered datagrams in addition to the measured ones.
 const PRIOR_DATAGRAM_COUNT: f64 = 100.0;
@@ -38,6 +38,11 @@ pub(super) struct LossEstimate {
 }
 
 impl LossEstimate {
+    /// Counts each burst as one loss, since a queue that overflows briefly also causes bursts.
+    fn shorten_bursts(self) -> Self {
+        Self { lost_count: self.burst_count, ..self }
+    }
+
     /// Returns the number of parity frames for a block of `data_count` data frames. The model is a
     /// Poisson process of bursts, which all have the mean length.
     pub fn count_parity(&self, data_count: usize) -> usize {
@@ -69,7 +74,7 @@ struct History {
     /// `estimate` at the end of the latest round without congestion.
     confirmed_estimate: LossEstimate,
     update_time: Instant,
-    /// Losses before this time are attributed to congestion, and do not enter `estimate`.
+    /// Until this time, parity follows `confirmed_estimate`.
     hold_end: Instant,
 }
 
@@ -99,19 +104,21 @@ impl LossMonitor {
         self.mtu.load(Relaxed).into()
     }
 
-    /// Records that the loss so far was random.
+    /// Records that the loss so far was random. That also applies between rounds with congestion.
     pub fn confirm_estimate(&self) {
         let mut history = self.history.lock();
+        if history.update_time < history.hold_end {
+            history.estimate = history.estimate.shorten_bursts();
+        }
         history.confirmed_estimate = history.estimate;
     }
 
     /// Discards the losses since [`Self::confirm_estimate`]. The earlier ones remain, because two
-    /// faulty peers can congest the receiver's link, and random loss continues meanwhile. Each of their
-    /// bursts then counts as one loss, since a queue that overflows briefly also causes bursts.
+    /// faulty peers can congest the receiver's link, and random loss continues meanwhile.
     pub fn record_congestion(&self, now: Instant) {
         let mut history = self.history.lock();
-        let confirmed = history.confirmed_estimate;
-        history.estimate = LossEstimate { lost_count: confirmed.burst_count, ..confirmed };
+        history.confirmed_estimate = history.confirmed_estimate.shorten_bursts();
+        history.estimate = history.confirmed_estimate;
         history.hold_end = now + CONGESTION_HOLD_DURATION;
     }
 
@@ -120,22 +127,19 @@ impl LossMonitor {
         self.repaired_bytes.swap(0, Relaxed)
     }
 
-    pub fn record_report(&self, now: Instant, report: LossReport) {
+    pub fn record_report(&self, report: LossReport) {
         self.repaired_bytes.fetch_add(report.repaired_bytes, Relaxed);
-        let mut history = self.history.lock();
-        if now >= history.hold_end {
-            let LossEstimate { lost_count, burst_count, .. } = &mut history.estimate;
-            *lost_count = (*lost_count + report.lost_count as f64).max(0.0);
-            *burst_count = (*burst_count + report.burst_count as f64).clamp(0.0, *lost_count);
-        }
+        let LossEstimate { lost_count, burst_count, .. } = &mut self.history.lock().estimate;
+        *lost_count = (*lost_count + report.lost_count as f64).max(0.0);
+        *burst_count = (*burst_count + report.burst_count as f64).clamp(0.0, *lost_count);
     }
 
-    pub(super) fn record_sent(&self, now: Instant, datagram_count: usize) {
+    /// Datagrams count when they are acknowledged, since their losses are reported at about that time.
+    pub fn record_acknowledged(&self, now: Instant, datagram_count: usize) {
         let mut history = self.history.lock();
         let age = now - std::mem::replace(&mut history.update_time, now);
         let weight = (-age.div_duration_f64(HISTORY_DURATION)).exp();
         let LossEstimate { sent_count, lost_count, burst_count } = history.estimate;
-        let datagram_count = if now >= history.hold_end { datagram_count } else { 0 };
         history.estimate = LossEstimate {
             sent_count: weight * sent_count + datagram_count as f64,
             lost_count: weight * lost_count,
@@ -149,6 +153,8 @@ impl LossMonitor {
     }
 
     pub(super) fn get_estimate(&self) -> LossEstimate {
-        self.history.lock().estimate
+        let history = self.history.lock();
+        let is_held = history.update_time < history.hold_end;
+        if is_held { history.confirmed_estimate } else { history.estimate }
     }
 }

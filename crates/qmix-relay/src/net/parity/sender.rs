@@ -101,7 +101,7 @@ impl ParitySender {
     async fn read_reports(&self, connection: &Connection) -> io::Result<Infallible> {
         loop {
             let report = borsh::from_slice(&connection.read_datagram().await?)?;
-            self.monitor.record_report(get_time(), report);
+            self.monitor.record_report(report);
         }
     }
 
@@ -230,7 +230,6 @@ impl SocketLayer for ParitySender {
             self.extend_block(&mut state, now, transmit, is_startup);
         }
         state.next_sequence = state.next_sequence.wrapping_add(datagram_count as u32);
-        self.monitor.record_sent(now, datagram_count);
         Ok(())
     }
 }

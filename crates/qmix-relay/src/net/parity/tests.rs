@@ -55,9 +55,9 @@ impl Link {
     /// Returns a link whose estimate is a loss of 1%.
     fn new_lossy(parity_rate: f64) -> Self {
         let (link, now) = (Self::new(parity_rate), get_time());
-        link.monitor.record_sent(now, 1_000_000);
+        link.monitor.record_acknowledged(now, 1_000_000);
         let report = LossReport { lost_count: 10_000, burst_count: 10_000, repaired_bytes: 0 };
-        link.monitor.record_report(now, report);
+        link.monitor.record_report(report);
         link
     }
 
@@ -255,9 +255,9 @@ fn parity_starts_with_a_loss_and_ends_after_it_or_with_congestion() {
     let (monitor, start) = (LossMonitor::default(), Instant::now());
     let send_at = |seconds, has_loss: bool| {
         let now = start + Duration::from_secs(seconds);
-        monitor.record_sent(now, 10);
+        monitor.record_acknowledged(now, 10);
         let (lost_count, burst_count) = (i64::from(has_loss), 1);
-        monitor.record_report(now, LossReport { lost_count, burst_count, repaired_bytes: 0 });
+        monitor.record_report(LossReport { lost_count, burst_count, repaired_bytes: 0 });
         monitor.get_estimate().count_parity(1)
     };
     assert_eq!(send_at(0, false), 0);
@@ -266,15 +266,15 @@ fn parity_starts_with_a_loss_and_ends_after_it_or_with_congestion() {
     assert_eq!(send_at(180, true), 1);
     monitor.record_congestion(start + Duration::from_secs(180));
     assert_eq!(send_at(184, true), 0);
-    assert_eq!(send_at(186, true), 1);
+    assert_eq!(send_at(186, false), 1);
 }
 
 #[test]
 fn congestion_discards_its_own_losses_and_keeps_one_for_each_confirmed_burst() {
     let (monitor, now) = (LossMonitor::default(), Instant::now());
     let record_losses = |lost_count, burst_count| {
-        monitor.record_sent(now, 10_000);
-        monitor.record_report(now, LossReport { lost_count, burst_count, repaired_bytes: 0 });
+        monitor.record_acknowledged(now, 10_000);
+        monitor.record_report(LossReport { lost_count, burst_count, repaired_bytes: 0 });
         monitor.get_estimate().count_parity(MAX_DATA_COUNT)
     };
     assert_eq!(record_losses(300, 100), 18);
@@ -284,11 +284,53 @@ fn congestion_discards_its_own_losses_and_keeps_one_for_each_confirmed_burst() {
     assert_eq!(record_losses(3000, 100), 6);
 }
 
+#[test]
+fn rounds_between_congestions_correct_an_estimate_that_is_too_low() {
+    let (monitor, start) = (LossMonitor::default(), Instant::now());
+    let mut parity_counts = Vec::new();
+    for (seconds, lost_count) in [(0, 10), (2, 200), (4, 200), (6, 200), (8, 200)] {
+        let now = start + Duration::from_secs(seconds);
+        monitor.record_acknowledged(now, 10_000);
+        monitor.record_report(LossReport {
+            lost_count,
+            burst_count: lost_count,
+            repaired_bytes: 0,
+        });
+        monitor.confirm_estimate();
+        monitor.record_congestion(now);
+        parity_counts.push(monitor.get_estimate().count_parity(MAX_DATA_COUNT));
+    }
+    assert!(parity_counts[0] <= 2 && parity_counts[4] >= 7, "{parity_counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn parity_that_comes_after_the_timeout_still_repairs_and_lengthens_it() {
+    let mut link = Link::new_lossy(1e9);
+    for expected_count in [2, 0] {
+        let datagrams = link.send_batch(3 * MTU, Some(MTU));
+        let mut sent = link.take_sent().await.split_off(1);
+        let parity = sent.split_off(2);
+        assert!(link.receive_datagrams(sent).is_empty());
+        sleep(2 * MIN_TIMEOUT).await;
+        assert_eq!(link.receive_datagrams([]).len(), expected_count);
+        assert!(link.receive_datagrams(parity).contains(&datagrams[0]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn frame_from_before_the_sequence_numbers_wrapped_does_not_move_the_window() {
+    let (mut link, mut replay) = (Link::new_lossy(1e9), Vec::new());
+    KEY.write_frame(Header { kind: FrameKind::Data, sequence: 1 << 30 }, &[0x40; 99], &mut replay);
+    link.receive_all([replay]).await;
+    let datagrams = link.send_batch(3 * MTU, Some(MTU));
+    assert!(link.receive_datagrams(link.take_sent().await.split_off(1)) == datagrams);
+}
+
 #[tokio::test(start_paused = true)]
 async fn false_reports_cannot_raise_parity_beyond_the_budget() {
     let (mut link, start) = (Link::new(10e3), tokio::time::Instant::now());
     let report = LossReport { lost_count: i64::MAX, burst_count: 1 << 40, repaired_bytes: 0 };
-    link.monitor.record_report(get_time(), report);
+    link.monitor.record_report(report);
     let datagrams = link.send_batches(200);
     let sent = link.take_sent().await;
     let parity_bytes: usize = sent.iter().filter(|frame| is_parity(frame)).map(Vec::len).sum();

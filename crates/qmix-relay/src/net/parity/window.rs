@@ -9,13 +9,17 @@ use std::time::Instant;
 use bytes::Bytes;
 use quinn::udp::RecvMeta;
 
-use super::FRAME_MEMORY_BYTES;
 use super::frame::{Frame, FrameKind, Header};
 use super::gaps::GapTracker;
 use super::repair::BlockStore;
+use super::{FRAME_MEMORY_BYTES, MAX_DATA_COUNT};
 
 /// Beyond this, gaps expire early. It covers 65 ms at 1 Gbit/s.
 pub const MAX_WAITING_BYTES: usize = 9 << 20;
+
+/// A frame this far ahead is a replay from before the sequence numbers wrapped, or has a guessed tag.
+/// It must not move the window. An outage that ends no connection loses fewer frames.
+const MAX_SEQUENCE_OFFSET: i32 = 1 << 20;
 
 /// The datagrams that QUIC gets next, each with the metadata of the batch in which it came.
 pub type ReadyQueue = VecDeque<(RecvMeta, Bytes)>;
@@ -57,18 +61,16 @@ impl Window {
     pub fn insert_frame(&mut self, now: Instant, metadata: RecvMeta, frame: &Frame) -> bool {
         let Header { kind, sequence } = frame.header;
         let offset = sequence.wrapping_sub(self.next_sequence as u32) as i32;
-        let Some(sequence) = self.next_sequence.checked_add_signed(offset.into()) else {
-            return false;
+        let sequence = self.next_sequence.checked_add_signed(offset.into());
+        let Some(sequence) = sequence.filter(|_| offset < MAX_SEQUENCE_OFFSET) else {
+            return !matches!(kind, FrameKind::Parity(_));
         };
         let is_numbered = !matches!(kind, FrameKind::Probe(_));
         match kind {
             FrameKind::Parity(position) => {
-                let end = sequence + u64::from(position.data_count);
-                self.gaps.extend_to(now, end);
-                if end > self.next_sequence {
-                    self.blocks.insert_parity(sequence, position, frame.body);
-                    self.repair_block(metadata, sequence);
-                }
+                self.gaps.extend_to(now, sequence + u64::from(position.data_count));
+                self.blocks.insert_parity(sequence, position, frame.body);
+                self.repair_block(now, metadata, sequence);
                 return false;
             }
             FrameKind::Probe(_) => self.gaps.extend_to(now, sequence),
@@ -83,7 +85,7 @@ impl Window {
             }
             if is_in_block {
                 self.blocks.insert_datagram(sequence, datagram);
-                self.repair_block(metadata, sequence);
+                self.repair_block(now, metadata, sequence);
             }
         }
         is_due
@@ -96,11 +98,11 @@ impl Window {
         self.waiting.insert(position, (metadata, body));
     }
 
-    fn repair_block(&mut self, metadata: RecvMeta, sequence: u64) {
-        for (sequence, datagram) in self.blocks.repair_block(sequence).unwrap_or_default() {
-            // QUIC retransmits the others.
-            if sequence >= self.next_sequence {
-                self.gaps.record_repair(sequence, datagram.len());
+    fn repair_block(&mut self, now: Instant, metadata: RecvMeta, sequence: u64) {
+        // A repair after the timeout may still precede the retransmission. Older blocks are incomplete.
+        if sequence + MAX_DATA_COUNT as u64 >= self.next_sequence {
+            for (sequence, datagram) in self.blocks.repair_block(sequence).unwrap_or_default() {
+                self.gaps.record_repair(now, sequence, datagram.len());
                 self.hold_datagram(sequence, true, metadata, datagram);
             }
         }
