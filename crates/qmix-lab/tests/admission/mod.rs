@@ -16,8 +16,8 @@ use super::format_fault;
 
 /// With these members silent, the rest have the most joins in sequence.
 const SILENT_PAIR: &str = "[2, 6]";
-/// These members lead consecutive views.
-const LEADING_PAIR: &str = "[0, 1]";
+/// These members lead consecutive views, and leave the rest as many joins in sequence.
+const LEADING_PAIR: &str = "[1, 2]";
 
 struct SavedTip {
     receipt_time: f64,
@@ -165,6 +165,8 @@ fn run_saturated_cascade(faults: &str) -> Report {
     let scenario = Scenario::parse(&format!("{text}\n{faults}")).unwrap();
     let report = run_scenario(&scenario, specification, None, false).unwrap();
     assert_only_late_tips(&report);
+    // 75% of the lowest limit.
+    assert!(report.tips.saved >= 300 * 45, "{report}");
     report
 }
 

@@ -1,4 +1,5 @@
 //! The worst attacks that searches have found on working links, at the derived `admission_rate`.
+//! Each file has the `layer_order` for which it was found.
 
 use qmix_lab::report::Report;
 use qmix_lab::scenario::Scenario;
@@ -10,6 +11,11 @@ const MOVING_PAIR: &str = include_str!("../../../../scenarios/simulated/worst-de
 const MOVING_FLOOD: &str = include_str!("../../../../scenarios/simulated/worst-moving-flood.toml");
 const LAST_BATCH: &str = include_str!("../../../../scenarios/simulated/worst-last-batch.toml");
 const HIGHEST_RATE: &str = include_str!("../../../../scenarios/simulated/worst-highest-rate.toml");
+
+const ORDER_3_HIGHEST_RATE: &str =
+    include_str!("../../../../scenarios/simulated/worst-order-3-highest-rate.toml");
+const ORDER_3_SLOW_LINKS: &str =
+    include_str!("../../../../scenarios/simulated/worst-order-3-slow-links.toml");
 
 /// The part of the load within the rate that every attack must leave saved.
 const MIN_SAVED_FRACTION: f64 = 0.9;
@@ -97,4 +103,26 @@ fn known_issue_flood_that_moves_between_three_pairs_causes_no_refusal() {
 fn moving_pair_keeps_the_deadline_on_overloaded_slow_links() {
     let text = MOVING_PAIR.replace("bandwidth_mbit = 1000\n", "bandwidth_mbit = 200\n");
     verify_deadline(&Scenario::parse(&text.replace("[[0, 3000]]", "[[0, 360]]")).unwrap(), 40);
+}
+
+#[test]
+fn worst_attack_on_the_default_order_keeps_the_deadline_at_the_highest_rate() {
+    verify_deadline(&Scenario::parse(ORDER_3_HIGHEST_RATE).unwrap(), 200);
+}
+
+#[test]
+fn flood_on_the_slowest_links_of_the_default_order_keeps_the_deadline() {
+    verify_deadline(&Scenario::parse(ORDER_3_SLOW_LINKS).unwrap(), 40);
+}
+
+#[test]
+fn flood_on_the_slowest_links_of_the_default_order_causes_no_refusal_below_the_rate() {
+    verify_no_refusal_below_the_rate(ORDER_3_SLOW_LINKS, 360, 20);
+}
+
+#[test]
+fn moving_pair_keeps_the_deadline_with_the_default_order() {
+    let text = MOVING_PAIR.replace("layer_order = 2\n", "");
+    assert_ne!(text, MOVING_PAIR);
+    verify_deadline(&Scenario::parse(&text).unwrap(), 200);
 }

@@ -11,18 +11,30 @@ use super::{Cascade, Parameters};
 pub const PAYLOAD_FRACTION: f64 = 0.93;
 /// The lowest bandwidth of a member. On slower links, two stalling members make batches late.
 pub const MIN_BANDWIDTH_MBIT: u32 = 200;
-/// The part of the slowest link, less its reserve, that all lanes may take together. A batch crosses
-/// about 30 links in sequence, so its transfers must take much less than the batch interval.
-const MAX_UTILIZATION: f64 = 0.392;
-/// The reserve, in multiples of the cover's rate.
-const RESERVED_COVER_MULTIPLE: f64 = 2.14;
 /// Entry members admit at least this part of the cover's rate, which hardly delays a batch.
 const MIN_ADMITTED_COVER_FRACTION: f64 = 0.1;
-/// More bandwidth raises the rate no further. Under attack, larger batches miss the deadline on
-/// links of any speed.
-const MAX_USABLE_BANDWIDTH_MBIT: u32 = 700;
 /// A batch is full, and waits no longer, once its lanes have this multiple of its cover.
 pub(crate) const FULL_BATCH_COVER_MULTIPLE: f64 = 2.0;
+
+/// A load at which a cascade has kept the deadline under attack. See `journal/default-rate.md`.
+struct LinkUsage {
+    /// The reserve, in multiples of the cover's rate.
+    reserved_cover_multiple: f64,
+    /// The part of the slowest link, less the reserve, that all lanes may take together. A batch
+    /// crosses about 30 links in sequence, so its transfers must take much less than the batch interval.
+    max_utilization: f64,
+    /// More bandwidth raises the rate no further. Under attack, larger batches miss the deadline on
+    /// links of any speed.
+    max_bandwidth_mbit: u32,
+}
+
+/// Holds for every group size and `layer_order`.
+const BASE_USAGE: LinkUsage =
+    LinkUsage { reserved_cover_multiple: 2.14, max_utilization: 0.392, max_bandwidth_mbit: 700 };
+/// Holds for groups of 7 with `layer_order` 3. It gives the higher rate above 400 Mbit/s, where a
+/// batch has enough slices to keep the paths of all joins busy at once.
+const ORDER_3_USAGE: LinkUsage =
+    LinkUsage { reserved_cover_multiple: 4.23, max_utilization: 0.583, max_bandwidth_mbit: 1000 };
 
 /// Returns the bytes of messages per second that a link of `bandwidth_mbit` carries.
 pub fn compute_payload_rate(bandwidth_mbit: u32) -> f64 {
@@ -83,12 +95,17 @@ impl Parameters {
     /// Returns the highest `admission_rate` that links of `bandwidth_mbit` carry in time while f
     /// lanes flood. It is 0 if the cover alone exceeds the usable capacity.
     pub fn derive_admission_rate(&self, layout: LayerLayout, bandwidth_mbit: u32) -> u32 {
-        let capacity = PacketWork::new(layout)
-            .compute_link_capacity(bandwidth_mbit.min(MAX_USABLE_BANDWIDTH_MBIT));
         let quorum_fraction = (2 * layout.fault_count() + 1) as f64 / layout.member_count() as f64;
-        (MAX_UTILIZATION
-            * (capacity - RESERVED_COVER_MULTIPLE * self.compute_cover_rate())
-            * quorum_fraction) as u32
+        let compute_rate = |usage: LinkUsage| {
+            let capacity = PacketWork::new(layout)
+                .compute_link_capacity(bandwidth_mbit.min(usage.max_bandwidth_mbit));
+            let reserve = usage.reserved_cover_multiple * self.compute_cover_rate();
+            (usage.max_utilization * (capacity - reserve) * quorum_fraction) as u32
+        };
+        match (layout.fault_count(), self.layer_order) {
+            (2, 3) => compute_rate(BASE_USAGE).max(compute_rate(ORDER_3_USAGE)),
+            _ => compute_rate(BASE_USAGE),
+        }
     }
 }
 
@@ -135,9 +152,13 @@ mod tests {
 
     #[test]
     fn derived_rates_are_those_of_the_documentation() {
-        let (parameters, layout) = (Parameters::default(), LayerLayout::new(2).unwrap());
-        let rates = [50, MIN_BANDWIDTH_MBIT, 400, 1000, 2500]
-            .map(|mbit| parameters.derive_admission_rate(layout, mbit));
-        assert_eq!(rates, [0, 166, 503, 1010, 1010]);
+        let list_rates = |layer_order| {
+            let parameters = Parameters { layer_order, ..Parameters::default() };
+            let layout = LayerLayout::with_order(2, layer_order).unwrap();
+            [50, MIN_BANDWIDTH_MBIT, 400, 700, 1000, 2500]
+                .map(|mbit| parameters.derive_admission_rate(layout, mbit))
+        };
+        assert_eq!(list_rates(Parameters::default().layer_order), [0, 166, 503, 1253, 2006, 2006]);
+        assert_eq!([1, 2].map(list_rates), [[0, 166, 503, 1010, 1010, 1010]; 2]);
     }
 }

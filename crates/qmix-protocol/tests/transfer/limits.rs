@@ -37,7 +37,7 @@ fn bytes_stored_for_an_unknown_size_follow_the_admission_rate() {
     const SHARD_BYTES: usize = 256 << 10;
     let blob = build_blob(1, 2 * 320 * SHARD_BYTES, 2 * SHARD_BYTES);
     let fragments = [0, 1, 3].map(|holder| (holder, encode_fragment(&blob, holder)));
-    for (admission_rate, expected_mib) in [(364, 8), (942, 20), (4000, 63)] {
+    for (admission_rate, expected_mib) in [(364, 8), (942, 20), (2006, 35), (4000, 63)] {
         let mut group = Group::new();
         group.set_admission_rate(admission_rate);
         // Only the first fragment exceeds the limit: the other one follows its attested header.

@@ -73,7 +73,7 @@ mod tests {
     #[test]
     fn processor_that_passes_is_not_limited_by_the_entry_members() {
         let layout = LayerLayout::new(2).unwrap();
-        for admission_rate in [166, 503, 1010] {
+        for admission_rate in [166, 503, 1010, 2006] {
             let parameters = Parameters { admission_rate, ..Parameters::default() };
             let layer_rate =
                 compute_min_capacity(&parameters, layout) * PacketWork::new(layout).layer_count;
