@@ -31,6 +31,10 @@ const MAX_LINK_SECONDS: f64 = 0.3;
 /// The mean of the exponential time in which Tor builds a circuit. It is an assumption.
 const CIRCUIT_SECONDS: f64 = 1.5;
 const GAP_SAMPLE_COUNT: usize = 100_000;
+/// The time from the advertisement of an epoch to the end of the previous one's last batch, and from
+/// there to the end of the next batch.
+const GRACE_SECONDS: f64 = 2.25;
+const FIRST_BATCH_SECONDS: f64 = 2.5;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -44,6 +48,10 @@ pub struct Arguments {
     page_interval_ms: u32,
     #[arg(long, default_value_t = Parameters::default().proxy_page_interval_ms)]
     proxy_page_interval_ms: u32,
+    /// Puts one part into an epoch's last batch, and advertises the next epoch this long after that
+    /// batch starts. Relays use 3050, or 1717 under load.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1000..=10_000))]
+    advertisement_ms: Option<u32>,
     #[arg(long, default_value = "400")]
     trials: NonZeroUsize,
     #[arg(long, default_value_t = 1)]
@@ -109,6 +117,26 @@ struct Packet {
     slot_time: f64,
     receipt_time: f64,
     batch: u64,
+}
+
+/// The batches of one trial.
+struct Schedule {
+    end_times: Vec<f64>,
+    /// An epoch's last batch, and the time from which gateways advertise the next epoch.
+    epoch_change: Option<(u64, f64)>,
+}
+
+impl Schedule {
+    /// Returns the batch of a packet that a gateway's answer at `health_time` has assigned to an epoch.
+    /// One that misses its epoch is replaced in time for the next epoch's second batch.
+    fn find_batch(&self, health_time: f64, saved_time: f64) -> u64 {
+        let batch = self.end_times.partition_point(|&time| time <= saved_time) as u64;
+        match self.epoch_change {
+            Some((last_batch, time)) if health_time >= time => batch.max(last_batch + 1),
+            Some((last_batch, _)) if batch > last_batch => batch.max(last_batch + 2),
+            _ => batch,
+        }
+    }
 }
 
 /// Prints the table, and returns whether the defaults meet the goal and the controls miss it.
@@ -177,10 +205,17 @@ impl Model {
         let run_trial = |trial: usize| {
             let rng = &mut ChaCha8Rng::seed_from_u64(arguments.seed);
             rng.set_stream(trial as u64);
-            let end_times = self.draw_batch_end_times(rng);
-            let pages =
-                Vec::from_iter((0..arguments.pages.get()).map(|_| self.draw_page(&end_times, rng)));
-            let batches = self.draw_part_batches(&pages[0], arguments.parts, rng);
+            let schedule = self.draw_schedule(arguments.advertisement_ms, rng);
+            let mut pages =
+                Vec::from_iter((0..arguments.pages.get()).map(|_| self.draw_page(&schedule, rng)));
+            let batches = loop {
+                let batches = self.draw_part_batches(&pages[0], arguments.parts, rng);
+                if schedule.epoch_change.is_none_or(|(last_batch, _)| batches.contains(&last_batch))
+                {
+                    break batches;
+                }
+                pages[0] = self.draw_page(&schedule, rng);
+            };
             let likelihoods =
                 Vec::from_iter(pages.iter().map(|page| self.compute_likelihood(page, &batches)));
             assert!(likelihoods[0] > 0.0, "the adversary has ruled out the sender");
@@ -207,14 +242,29 @@ impl Model {
         }
     }
 
-    fn draw_batch_end_times(&self, rng: &mut ChaCha8Rng) -> Vec<f64> {
+    fn draw_schedule(&self, advertisement_ms: Option<u32>, rng: &mut ChaCha8Rng) -> Schedule {
         let batch_count =
             (SLOT_COUNT as f64 * self.get_mean_interval() / self.batch_seconds) as u32;
         let draw_end_time = |batch| {
             f64::from(batch) * self.batch_seconds
                 + rng.random_range(-MAX_LINK_SECONDS..MAX_LINK_SECONDS)
         };
-        (1..=2 * batch_count).map(draw_end_time).collect()
+        let mut end_times = Vec::from_iter((1..=2 * batch_count).map(draw_end_time));
+        let epoch_change = advertisement_ms.map(|milliseconds| {
+            // The latest time at which the tip is written, so that any of its parts can be in that batch.
+            let start_time = 2.0 * START_SLOT_COUNT * self.get_mean_interval();
+            let last_batch = end_times.partition_point(|&time| time <= start_time);
+            let wait = f64::from(milliseconds) / 1e3;
+            for (index, seconds) in
+                [(last_batch, wait + GRACE_SECONDS), (last_batch + 1, FIRST_BATCH_SECONDS)]
+            {
+                end_times[index..]
+                    .iter_mut()
+                    .for_each(|time| *time += seconds - self.batch_seconds);
+            }
+            (last_batch as u64, end_times[last_batch - 1] + wait)
+        });
+        Schedule { end_times, epoch_change }
     }
 
     /// Returns the time until a new connection can start, and its round trip.
@@ -225,7 +275,7 @@ impl Model {
         }
     }
 
-    fn draw_page(&self, batch_end_times: &[f64], rng: &mut ChaCha8Rng) -> Vec<Packet> {
+    fn draw_page(&self, schedule: &Schedule, rng: &mut ChaCha8Rng) -> Vec<Packet> {
         let timing = if self.case.has_proxy() { Timing::PROXIED } else { Timing::DIRECT };
         let mut slot_time = self.get_mean_interval() * rng.random::<f64>();
         let draw_packet = |_| {
@@ -247,7 +297,11 @@ impl Model {
             // The connection takes two round trips, and the lane's certificate up to one and a half.
             let saved_time =
                 slot_time + delay + setup_time + 2.5 * round_trip + rng.random_range(0.2..0.9);
-            let batch = batch_end_times.partition_point(|&time| time <= saved_time) as u64;
+            let is_censoring =
+                matches!(self.case, Case::CensoringGateways | Case::ProxyWithCensoringGateways);
+            let health_time =
+                slot_time + if is_censoring { 0.0 } else { delay } + setup_time + 1.5 * round_trip;
+            let batch = schedule.find_batch(health_time, saved_time);
             Packet { slot_time, receipt_time: saved_time + round_trip / 2.0, batch }
         };
         (0..SLOT_COUNT).map(draw_packet).collect()

@@ -40,6 +40,8 @@ pub(super) struct BatchTimer {
     /// The time at which the wait of the epoch's last batch ended.
     closing_since: Option<Time>,
     waiting_since: Option<Time>,
+    /// The epoch's last batch is expected to be full with half of an ordinary batch's packets.
+    is_last_batch_loaded: bool,
 }
 
 fn get_max_wait(context: &Context) -> Duration {
@@ -61,7 +63,14 @@ impl BatchTimer {
 
     pub fn handle_batch_opened(&mut self, now: Time, batch: BatchNumber, is_new_epoch: bool) {
         self.closing_since = self.closing_since.filter(|_| !is_new_epoch);
+        self.is_last_batch_loaded &= !is_new_epoch;
         self.start_wait(now, batch);
+    }
+
+    /// Shortens the wait of this epoch's last batch. The reason must be a decision, since members that
+    /// close the epoch at different times lose a part of the grace.
+    pub fn expect_loaded_last_batch(&mut self) {
+        self.is_last_batch_loaded = true;
     }
 
     /// Starts the wait again, because the time so far has brought the batch no packets.
@@ -117,11 +126,16 @@ impl BatchTimer {
     /// Ends the wait of the epoch's last batch when it is due. The batch also gets the packets that
     /// sources build until the advertisement, and those count toward its wait and its size.
     pub fn poll_last_batch(&mut self, context: &mut Context, demand: &Demand) {
-        let overrun = GRACE_MARGIN.min(demand.min_interval * 2 / 3);
+        let max_overrun = demand.min_interval * 2 / 3;
+        let overrun = GRACE_MARGIN.min(max_overrun);
+        // With the full wait and the grace, a loaded batch would be the slowest of its epoch by 5 s. With
+        // less than a third of the interval, more open pages would miss it. See `journal/epoch-change.md`.
+        let min_wait = demand.min_interval
+            - if self.is_last_batch_loaded { LAST_BATCH_GRACE.min(max_overrun) } else { overrun };
         let elapsed = context.now.since(self.collecting_since);
         let expected_count =
             demand.packet_count as f64 * (elapsed + overrun).div_duration_f64(elapsed);
-        if context.is_due(self.collecting_since + (demand.min_interval - overrun))
+        if context.is_due(self.collecting_since + min_wait)
             && ((demand.is_full)(expected_count as u64)
                 || self.is_max_wait_over(context, demand, ADVERTISEMENT_DELAY))
         {

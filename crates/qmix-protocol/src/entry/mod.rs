@@ -544,7 +544,12 @@ impl Entry {
         content.covers.iter().for_each(|cover| self.cover_blocks.require_block(cover));
         let lane_heights = content.lanes.iter().map(|range| range.tip.height).collect();
         context.emit(Event::LanesDecided { batch: number, epoch, lane_heights });
-        let packet_counts = content.lanes.iter().map(LaneRange::count_packets).collect();
+        let packet_counts = Vec::from_iter(content.lanes.iter().map(LaneRange::count_packets));
+        if ledger.stage == EpochStage::ThirdLastBatch
+            && self.admission.interval.is_batch_loaded(context.committee(), &packet_counts)
+        {
+            self.batch_timer.expect_loaded_last_batch();
+        }
         self.admission.handle_decision(number, packet_counts);
         self.batches.push(position, content);
         self.open_batch(context, number.next(), ledger);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::committee::{Committee, select_honest_lower_bound};
 use crate::context::Context;
 use crate::directory::capacity::FULL_BATCH_COVER_MULTIPLE;
 
@@ -26,6 +27,14 @@ impl BatchInterval {
 
     pub fn is_batch_full(&self, packet_count: u64) -> bool {
         packet_count as f64 >= FULL_BATCH_COVER_MULTIPLE * self.cover_count as f64
+    }
+
+    /// Returns whether half of a batch with `lane_packet_counts` would be full. Sources choose gateways
+    /// at random, so it counts 2f+1 times the (f+1)-th fullest lane, which f flooding lanes cannot raise.
+    pub fn is_batch_loaded(&self, committee: &Committee, lane_packet_counts: &[u64]) -> bool {
+        let lane_count =
+            select_honest_lower_bound(committee.fault_count(), lane_packet_counts.iter().copied());
+        self.is_batch_full(lane_count * committee.quorum_size() as u64 / 2)
     }
 
     /// Returns the time between two full batches. Agreement takes no longer for a large batch, so a

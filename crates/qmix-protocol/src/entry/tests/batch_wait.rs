@@ -258,3 +258,35 @@ fn epoch_end_does_not_shorten_the_first_batch_after_an_activation() {
     run_senders_until_batch(&mut group, batch.0 + 2);
     assert_enough_senders(&mut group, victim);
 }
+
+/// Submits a packet every 20 ms at the gateway that `select_gateway` returns for its index, until an
+/// epoch has ended. Returns the milliseconds between the last two decisions, and the last batch's packets.
+fn measure_last_batch(select_gateway: fn(usize) -> usize) -> (u128, usize) {
+    let parameters = Parameters { min_batch_size: 20, epoch_seconds: 5, ..Parameters::default() };
+    let (mut group, mut decision_times) = (Group::new(1, parameters), Vec::new());
+    while find_last_batch(&group).is_none() {
+        group.submit_new_packet(select_gateway(group.submissions.len()));
+        group.run_for_ms(20);
+        decision_times.resize(group.decisions.len(), group.now);
+    }
+    group.verify_promises();
+    assert!((0..group.submissions.len()).all(|index| group.is_saved(index)));
+    let [.., previous_time, last_time] = decision_times[..] else { panic!("only one batch") };
+    let last_batch = BatchNumber(decision_times.len() as u64);
+    (last_time.since(previous_time).as_millis(), group.nodes[0].inputs[&last_batch].len())
+}
+
+#[test]
+fn last_batch_under_load_is_half_a_second_late_and_has_half_of_the_senders() {
+    let (interval_ms, sender_count) = measure_last_batch(|index| index % MEMBER_COUNT);
+    assert!(interval_ms <= 4100, "the last batch came after {interval_ms} ms");
+    assert!(sender_count >= 3500 / 20 / 2, "the last batch has {sender_count} senders");
+}
+
+#[test]
+fn flooding_lane_does_not_shorten_the_last_batch() {
+    // Member 0 fills the batches, and each other gateway gets a packet every 600 ms.
+    let select_gateway = |index| if index % 10 == 0 { 1 + index / 10 % 3 } else { 0 };
+    let (interval_ms, _) = measure_last_batch(select_gateway);
+    assert!(interval_ms >= 5200, "the last batch came after {interval_ms} ms");
+}

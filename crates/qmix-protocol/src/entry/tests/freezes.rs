@@ -159,6 +159,21 @@ fn late_report_cannot_take_the_other_senders_out_of_the_next_batch() {
 }
 
 #[test]
+fn late_report_leaves_the_short_last_batch_of_a_loaded_epoch_its_senders() {
+    let parameters = Parameters { max_batch_wait_ms: 5000, ..build_short_epoch_parameters() };
+    let mut group = Group::new(8, parameters);
+    run_senders_until(&mut group, |group| {
+        group.nodes[0].entry.activity.stage == EpochStage::SecondLastBatch
+    });
+    let sender_ms = isolate_victim_with_late_report(&mut group) * SENDER_INTERVAL_MS;
+    // An ordinary last batch has 3 s of senders.
+    assert!(
+        (1_500..2_500).contains(&sender_ms),
+        "the victim's batch has {sender_ms} ms of senders"
+    );
+}
+
+#[test]
 fn leader_that_delays_its_batch_leaves_the_next_one_its_senders() {
     // The batches of the second case are not full, so no report is frozen.
     for min_batch_size in [4, 1000] {
