@@ -91,10 +91,15 @@ impl EpochLanes {
         self.phase = self.phase.max(phase);
     }
 
-    /// Logs that the member's last report of the epoch is signed.
+    /// Logs that the member's last report of the epoch is signed. Its lane gets no further
+    /// certificate, so the sources of uncertified packets can start their inclusion queries.
     pub fn seal(&mut self, context: &mut Context) {
         Key::Sealed(self.epoch).put(context, &Record::Sealed);
         self.advance_phase(Phase::Sealed);
+        if !self.is_format_1() {
+            let (gateway, lane) = self.borrow_gateway();
+            gateway.close_above(context, lane.get_certified_tip().height);
+        }
     }
 
     /// Returns whether the member acknowledges blocks and cuts its own.

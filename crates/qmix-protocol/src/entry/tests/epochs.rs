@@ -59,6 +59,32 @@ fn block_certified_after_the_last_reports_gets_no_receipt_even_after_restarts() 
 }
 
 #[test]
+fn last_report_answers_only_the_uncertified_packets_before_the_decision() {
+    let mut group = Group::new(3, build_short_epoch_parameters());
+    group.run_until(|group| group.get_status(1).submission_epoch == Some(Epoch(1)));
+    group.forced_reporters = Some(MemberSet::EMPTY);
+    group.link_filter = Box::new(|_, to, message| {
+        !matches!(
+            (to, message),
+            (0, Message::AcknowledgeBlock { .. }) | (1, Message::ReceiptShare { .. })
+        )
+    });
+    let [uncertified, certified] = [0, 1].map(|gateway| {
+        let packet = group.generate_packet(Epoch(0));
+        group.submit_packet(gateway, Epoch(0), packet)
+    });
+    group.run_until(|group| group.reports.len() == MEMBER_COUNT);
+    assert_eq!(group.get_response(uncertified), Some(&SubmitResponse::EpochClosed));
+    assert_eq!(group.get_response(certified), None);
+    group.link_filter = Box::new(|_, _, _| true);
+    group.forced_reporters = None;
+    group.reconnect_member(0);
+    group.reconnect_member(1);
+    group.verify_promises();
+    assert!(group.is_saved(certified) && group.find_batches(uncertified).is_empty());
+}
+
+#[test]
 fn wiped_member_signs_for_lanes_only_in_a_later_epoch() {
     let mut group = Group::new(4, build_parameters());
     group.submit_new_packet(0);
