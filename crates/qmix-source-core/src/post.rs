@@ -1,6 +1,6 @@
 //! Posting the same packet to entry members until one returns a valid receipt.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::future::pending;
 use std::time::Duration;
 
@@ -58,7 +58,8 @@ impl Exchange<'_> {
         let (Session { io, .. }, committee) = (self.session, self.cascade.entry_committee());
         let mut schedule =
             PostSchedule::new(self.session, committee, &route, &mut io.lock_rng(), io.get_time());
-        let mut connection = route.gateway.map(|(_, connection)| connection);
+        let mut connections =
+            BTreeMap::from_iter(route.gateway.into_iter().chain(route.other_voters));
         let (mut attempts, mut inclusion_trigger) =
             (FuturesUnordered::new(), Some(inclusion_trigger));
         loop {
@@ -71,8 +72,11 @@ impl Exchange<'_> {
             match io.run_until(schedule.poll_timeout(), next_answer).await {
                 None => {
                     let member = schedule.start_attempt(io.get_time(), attempts.len());
-                    let attempt =
-                        self.post_to_member(member, connection.take(), schedule.needs_stamps);
+                    let attempt = self.post_to_member(
+                        member,
+                        connections.remove(&member),
+                        schedule.needs_stamps,
+                    );
                     let attempt = io.run_with_timeout(self.session.timing.request_timeout, attempt);
                     attempts.push(async move {
                         (member, attempt.await.unwrap_or(Err(PostFailure::Timeout)))
@@ -139,7 +143,7 @@ impl Exchange<'_> {
 struct PostSchedule<'a> {
     source: &'a SourceCore,
     committee: &'a Committee,
-    /// At first the gateway, then the other members in random order with the suspects last.
+    /// At first the connected members, then the others in random order with the suspects last.
     queue: VecDeque<MemberIndex>,
     suspect_count: usize,
     attempt_count: usize,
@@ -162,10 +166,13 @@ impl<'a> PostSchedule<'a> {
         rng: &mut impl Rng,
         now: Time,
     ) -> Self {
-        let gateway = route.gateway.as_ref().map(|&(member, _)| member);
+        let connected = route.gateway.iter().chain(&route.other_voters);
+        let find_index = |member| connected.clone().position(|item| item.0 == member);
         let mut members = Vec::from_iter(committee.members().iter());
         members.shuffle(rng);
-        members.sort_by_key(|&member| (Some(member) != gateway, route.suspects.contains(member)));
+        members.sort_by_key(|&member| {
+            (find_index(member).unwrap_or(usize::MAX), route.suspects.contains(member))
+        });
         // A replacement goes to f+1 members at once, or silent gateways could delay its tip a second time.
         let hedge_delay = match route.is_replacement {
             true => Duration::ZERO,

@@ -294,6 +294,11 @@ impl Session {
             let (admission_time, version) = (self.io.get_time(), view.directory.version);
             let entry_identities = view.list_entry_identities(epoch.cascade);
             route.is_replacement = evidence == EpochEvidence::Votes;
+            // Only a replacement uses these connections. The time that a hedge takes to connect lets a
+            // late receipt cancel it, which avoids many duplicates. See `journal/epoch-change.md`.
+            if !route.is_replacement || route.needs_stamps {
+                route.other_voters.clear();
+            }
             let result = match self.has_tracing_risk(submission, &view, &route) {
                 true => Err(RefusalError::HeldTip.into()),
                 false => self.build_content(&view, &epoch, submission).await,

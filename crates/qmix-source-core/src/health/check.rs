@@ -142,16 +142,18 @@ impl<'a> HealthCheck<'a> {
     }
 
     /// `voters` have offered one epoch, and the last of them has decided the check.
-    fn build_admission(&self, voters: Vec<(MemberIndex, Offer)>) -> Admission {
+    fn build_admission(&self, mut voters: Vec<(MemberIndex, Offer)>) -> Admission {
         let epoch = voters.last().expect("there is a voter").1.epoch.clone();
-        // The highest claim is at least that of an honest voter. The order of the answers would let a
-        // member choose to be the gateway.
-        let rank_voter = |(member, offer): &(MemberIndex, Offer)| {
-            (Reverse(offer.directory_version), self.members.iter().position(|item| item == member))
-        };
-        let (member, offer) = voters.into_iter().min_by_key(rank_voter).expect("there is a voter");
+        // The order of the answers would let a member choose to get a post.
+        voters.sort_by_key(|(member, _)| self.members.iter().position(|item| item == member));
+        // The highest claim is at least that of an honest voter.
+        let index =
+            (0..voters.len()).min_by_key(|&index| Reverse(voters[index].1.directory_version));
+        let (member, offer) = voters.remove(index.expect("there is a voter"));
+        let other_voters = voters.into_iter().map(|(member, offer)| (member, offer.connection));
         let route = Route {
             gateway: Some((member, offer.connection)),
+            other_voters: other_voters.collect(),
             suspects: self.suspects,
             start_time: self.start_time,
             is_replacement: false,

@@ -61,6 +61,8 @@ pub(crate) struct Admission {
 pub(crate) struct Route {
     /// The member whose answer passed the check, with the connection that carried it.
     pub gateway: Option<(MemberIndex, Connection)>,
+    /// The other members that offered the epoch, in the order in which they were drawn.
+    pub other_voters: Vec<(MemberIndex, Connection)>,
     /// Members that failed, or gave no answer within `health_hedge_delay`.
     pub suspects: MemberSet,
     pub start_time: Time,
@@ -74,6 +76,7 @@ impl Route {
     pub fn without_gateway(start_time: Time) -> Self {
         Self {
             gateway: None,
+            other_voters: Vec::new(),
             suspects: MemberSet::EMPTY,
             start_time,
             is_replacement: false,

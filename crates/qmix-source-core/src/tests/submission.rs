@@ -114,10 +114,22 @@ fn excluded_packet_is_replaced_and_the_replacement_goes_to_three_members_at_once
         panic!("not 2 packets")
     };
     assert_eq!((excluded.epoch.next(), &saved.packet), (replacement.epoch, replacement));
-    let post_time =
-        driver.list_times(|step| matches!(step, Step::Post(_, item) if item == replacement))[0];
-    let connection_times = list_connection_times(&driver);
-    assert_eq!(connection_times.iter().filter(|&&time| time == post_time).count(), 2);
+    let post_times =
+        driver.list_times(|step| matches!(step, Step::Post(_, item) if item == replacement));
+    assert_eq!(post_times, [post_times[0]; 3]);
+    // The posts use the connections of the health check.
+    assert!(list_connection_times(&driver).iter().all(|&time| time < post_times[0]));
+}
+
+#[test]
+fn false_claim_of_a_closed_epoch_delays_no_hedge() {
+    let mut driver = start_tip(0, &[Behavior::FalselyExclude, Behavior::Censor], MAILBOX);
+    driver.group.default_behavior = Behavior::Censor;
+    assert!(driver.run_until(to_time(4000)).is_none());
+    assert_eq!(driver.list_post_times(), [402, 702, 3900]);
+    // Each of the 7 members gets a query at most every 400 ms.
+    let query_count = driver.list_times(|step| matches!(step, Step::Query(_))).len();
+    assert!((7..=7 * 9).contains(&query_count), "{query_count} queries");
 }
 
 #[test]
