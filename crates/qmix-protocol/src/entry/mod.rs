@@ -560,6 +560,7 @@ impl Entry {
         self.batch_timer.handle_batch_opened(context.now, batch, is_new_epoch);
         let batch_count = batch.0.saturating_sub(ledger.first_batch.0);
         self.epoch_timer.handle_batch_opened(context, is_new_epoch, batch_count);
+        self.admission.handle_batch_opened(ledger.epoch, batch_count);
         self.open = ledger.get_position(batch);
         (self.reporters, self.reported_since) = (MemberSet::EMPTY, None);
         self.update_activity(context, |activity, _| activity.handle_batch_opened(ledger));

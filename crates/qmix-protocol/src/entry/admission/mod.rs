@@ -1,7 +1,7 @@
 //! Admission control: how many packets each lane may take.
 //!
 //! - **Rate.** Any 2f+1 lanes together may take the directory's `admission_rate`.
-//!   Duplicates do not count.
+//!   Duplicates do not count, and a gateway allows a larger burst while an epoch is new.
 //! - **Balance.** Sources choose gateways at random, so a lane stays near the (f+1)-th busiest.
 //! - **Unbatched packets.** A lane has at most a few seconds of packets that are in no batch.
 //! - **Window.** After a late batch, all lanes together are limited to what the cascade delivers in time.
@@ -28,12 +28,16 @@ use crate::committee::select_honest_lower_bound;
 use crate::context::Context;
 use crate::driver::Event;
 use crate::filter::EpochHashes;
-use crate::ids::{BatchNumber, MemberIndex, Time};
+use crate::ids::{BatchNumber, Epoch, MemberIndex, Time};
 
 /// A lane's recent rate is an exponential average with this time constant.
 const RATE_TIME_CONSTANT: Duration = Duration::from_secs(3);
 /// A duplicate still costs a ninth of a packet's bytes, so at most this part of a lane is refunded.
 const MAX_DUPLICATE_FRACTION: f64 = 1.0 / 3.0;
+/// The packets that missed an epoch are replaced together, each at f+1 gateways. So a gateway's lane may be
+/// this many more seconds ahead of its rate, until the batches that refund those duplicates are decided.
+const REPLACEMENT_BURST_SECONDS: f64 = 1.0;
+const REPLACEMENT_BATCH_COUNT: u64 = 3;
 /// The longest time from a report to its decision, with f faulty leaders.
 const MAX_AGREEMENT_TIME: Duration = Duration::from_secs(5);
 /// A lane's backlog may be this multiple of that of the (f+1)-th busiest lane, plus the reserve.
@@ -149,6 +153,8 @@ pub(super) struct Admission {
     max_lane_backlog: u64,
     /// The last batch whose duplicates were refunded.
     refunded_batch: BatchNumber,
+    /// Packets that missed the previous epoch may arrive.
+    expects_replacements: bool,
     updated_at: Time,
 }
 
@@ -169,6 +175,7 @@ impl Admission {
             limits: Limits { reserve, ..Limits::default() },
             max_lane_backlog: parameters.max_lane_backlog.into(),
             refunded_batch: BatchNumber::default(),
+            expects_replacements: false,
             updated_at: context.now,
         }
     }
@@ -180,6 +187,11 @@ impl Admission {
         }
         self.window.handle_decision(number, lane_packet_counts);
         self.progress.handle_decision();
+    }
+
+    /// `batch_count` batches of its `epoch` precede the batch.
+    pub fn handle_batch_opened(&mut self, epoch: Epoch, batch_count: u64) {
+        self.expects_replacements = epoch > Epoch(0) && batch_count < REPLACEMENT_BATCH_COUNT;
     }
 
     pub fn set_first_unmixed_batch(&mut self, batch: BatchNumber) {
@@ -293,7 +305,10 @@ impl Admission {
     }
 
     /// Returns whether the gateway may take one more packet.
-    pub fn is_admitting(&self, check: Check) -> bool {
+    pub fn is_admitting(&self, mut check: Check) -> bool {
+        if self.expects_replacements {
+            check.burst_seconds += REPLACEMENT_BURST_SECONDS;
+        }
         self.limits.rate > 0.0
             && !self.is_pipeline_full()
             && !self.window.is_mixing_behind()

@@ -9,7 +9,7 @@ use qmix_crypto::{MerkleTree, hash_packet};
 use super::faults::count_messages;
 use super::group::{Group, MEMBER_COUNT, build_parameters};
 use crate::api::RefusalReason;
-use crate::directory::RelayDescriptor;
+use crate::directory::{Parameters, RelayDescriptor};
 use crate::entry::{Block, LaneTip, Message};
 use crate::filter::OpenEpoch;
 use crate::ids::{BatchNumber, Epoch, MemberIndex};
@@ -48,6 +48,27 @@ fn any_quorum_of_gateways_admits_the_rate_of_the_current_directory() {
     group.set_admission_rate(0..MEMBER_COUNT, 150);
     group.run_for_ms(5000);
     assert!((168..=173).contains(&measure_saved_rate(&mut group, 1..4, 20)));
+}
+
+#[test]
+fn gateway_allows_a_burst_of_replacements_only_in_the_first_batches_of_an_epoch() {
+    let mut group = Group::new(1, Parameters { epoch_seconds: 30, ..build_parameters() });
+    group.set_admission_rate(0..MEMBER_COUNT, 60);
+    let measure_burst = |group: &mut Group| {
+        let submissions = [(); 100].map(|()| group.submit_new_packet(1));
+        group.run_for_ms(1500);
+        submissions.into_iter().filter(|&index| group.is_saved(index)).count()
+    };
+    assert_eq!(measure_burst(&mut group), 60);
+    group.run_for_ms(25_000);
+    group.run_until(|group| group.get_open_position().epoch == Epoch(1));
+    let first_batch = group.get_open_position().number;
+    assert_eq!(measure_burst(&mut group), 80);
+    while group.get_open_position().number.0 < first_batch.0 + 3 {
+        group.submit_new_packet(2);
+        group.run_for_ms(1000);
+    }
+    assert_eq!(measure_burst(&mut group), 60);
 }
 
 /// Two lanes of 100 packets/s get 150 each for 20 s. Returns the number of refusals.
