@@ -133,3 +133,21 @@ The slowest tip at 3,000 tips/s on 1,000 Mbit/s with 300 ms on every link, at `-
 One test changed its result. On 0.4 cores with two stalling members, a known issue, the slowest tip went from 33 s to between 70 and 75 s in three seeds, and the saved tips
 from about 17,900 to 15,100. Half of the sources now end as pending instead of refused. My explanation, which I did not isolate: each keeps posting to the honest gateways,
 and those posts take the processor time that the layers lack. The shortfall in saved tips is now a known issue with its own test.
+
+## The sources run the source core
+
+The model sources shared the client's timeouts, but not its rules. They made one health check instead of three, repeated an inclusion query only with each post, and sent a replacement to one gateway instead of three.
+Now each runs the product's core, with the link's delay on every connection and request. Only the choice of gateways is replaced by a rotation. One source stands for up to 250, and
+its random hedges overfilled single lanes.
+
+| Result | Model | Core |
+|---|---|---|
+| 0.4 cores and two stalling members: the slowest tip, and the saved ones | 70 to 75 s; 15,100 | 32 s; 17,875 |
+| `worst-fixed-pair.toml` at 88% of its rate, refused tips | 0 | 250; 0 with the [larger burst](epoch-change.md#changes) |
+| `worst-moving-flood.toml` at 88% of its rate, tips without a receipt | 4.5% | 10.5% at `--scale 125`, and 3.4 to 5% at 50, 100 and 140 |
+
+The first and the last row also include the changes in `epoch-change.md`. The first suggests that the retries of the previous section were the model's: the core waits 12 s while three posts are unanswered, and the model
+waited 4 s. So the shortfall in saved tips is no longer a known issue.
+The known issue of the last row now also misses its test's floor of 90% saved. Without those changes it has 9.4%, two simulated sources fewer, and 3.4 to 5.6% at the other scales.
+
+A gateway is still charged processor time only for posts, and not for the two further health checks.

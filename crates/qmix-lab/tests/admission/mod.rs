@@ -195,7 +195,6 @@ fn known_issue_saturated_processors_and_two_stalling_members_make_saved_tips_lat
 }
 
 #[test]
-#[should_panic(expected = "fewer tips are saved than the limit admits")]
-fn known_issue_saturated_processors_and_two_stalling_members_save_less_than_the_limit() {
+fn saturated_processors_and_two_stalling_members_save_what_the_limit_admits() {
     assert_90_percent_of_the_lowest_limit_saved(&SATURATED_STALL_RUN);
 }

@@ -25,7 +25,8 @@ fn verify_deadline(scenario: &Scenario, scale: u32) -> Report {
     let report = run_scenario(scenario, specification, None, false).unwrap();
     let admitted_count = f64::from(scenario.parameters.admission_rate) * scenario.duration_seconds;
     let min_saved_count = MIN_SAVED_FRACTION * admitted_count.min(report.tips.offered as f64);
-    assert!(report.passed && report.tips.saved as f64 >= min_saved_count, "{report}");
+    assert!(report.passed, "{report}");
+    assert!(report.tips.saved as f64 >= min_saved_count, "too few tips are saved: {report}");
     report
 }
 
@@ -94,7 +95,7 @@ fn epochs_last_batch_keeps_the_deadline_with_two_faulty_members() {
 }
 
 #[test]
-#[should_panic(expected = "tips were refused below the rate")]
+#[should_panic(expected = "too few tips are saved")]
 fn known_issue_flood_that_moves_between_three_pairs_causes_no_refusal() {
     verify_no_refusal_below_the_rate(MOVING_FLOOD, 1330, 125);
 }

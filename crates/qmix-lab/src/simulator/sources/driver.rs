@@ -5,22 +5,19 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
-use qmix_protocol::api::{Health, Refusal, RefusalReason, Request, Response};
-use qmix_protocol::context::encode;
+use qmix_protocol::api::{Request, Response};
 use qmix_protocol::driver::RequestId;
-use qmix_protocol::{GroupIndex, MemberIndex, Peer, Time};
+use qmix_protocol::{GroupIndex, Peer, Time};
 use qmix_source_core::{
     Action, ConnectionId, Event, HealthList, MemberRequest, Now, Operation, Payload, Responder,
-    Saved, SendError, SourceCore, Submission, Task, Timing, Tip, TransportError,
-    TransportErrorKind, VerifiedEpoch,
+    Saved, SendError, SourceCore, Task, Timing, TransportError, TransportErrorKind, VerifiedEpoch,
 };
-use rand::SeedableRng;
 
+use super::operations::{
+    answer_from_status, encode_response, execute_locally, parse_member, start_submission,
+};
 use super::packets::{Packet, Requests, Subject, VARIANT_SOURCE_INDEX, build_post};
 use super::replays::Eavesdropper;
-use super::{build_tip_body, build_tip_id};
-use crate::simulator::Random;
-use crate::simulator::deployment::MAILBOX_NAME;
 use crate::simulator::node::NodeIndex;
 use crate::simulator::plan::{draw_duration, draw_item};
 use crate::simulator::world::World;
@@ -82,13 +79,8 @@ impl CoreSources {
     pub fn poll(&mut self, world: &mut World) -> Result<()> {
         for source in &mut self.sources {
             if matches!(source.state, State::Waiting(time) if time <= world.now) {
-                let id = build_tip_id(source.index);
-                let tip = Tip::from_parts(id, MAILBOX_NAME.into(), build_tip_body(id))?;
-                let rng = Box::new(Random::from_rng(&mut world.rng));
-                source.state = State::Sending(
-                    self.core.start_submission(rng, Submission::from_tip(tip)).into(),
-                );
-                world.checker.deliveries.observe_tip(id);
+                source.state =
+                    State::Sending(start_submission(&self.core, world, source.index)?.into());
             }
             if let State::Sending(task) = &source.state
                 && task.poll_timeout().is_some_and(|time| time <= world.now)
@@ -113,11 +105,8 @@ impl CoreSources {
         let Some((subject, _)) = observation else { return Ok(()) };
         let source = &mut self.sources[subject.source_index];
         let Some(responder) = source.responders.remove(&id) else { return Ok(()) };
-        let body = match response {
-            Response::Submit(response) => encode(&response),
-            Response::Inclusion(response) => encode(&response),
-        };
-        source.handle_event(world, &mut self.requests, responder.complete(Ok(body.into())))
+        let event = responder.complete(Ok(encode_response(&response)));
+        source.handle_event(world, &mut self.requests, event)
     }
 }
 
@@ -161,7 +150,7 @@ impl Source {
     ) -> Option<Event> {
         Some(match operation {
             Operation::Connect { connection, relay, responder } => {
-                let member = MemberIndex(relay.name.parse().expect("the name is the index"));
+                let member = parse_member(&relay);
                 let nodes = world.find_nodes(Peer { group: GroupIndex(0), member });
                 let node = draw_item(&mut world.rng, &nodes);
                 self.connections.insert(connection, node);
@@ -179,13 +168,10 @@ impl Source {
                     responder,
                 );
             }
-            Operation::FetchDirectory(_, responder) => responder.complete(()),
-            Operation::ReadDirectory(responder) => responder.complete(None),
             Operation::BuildPacket { epoch, payload, responder } => {
                 responder.complete(Ok(self.build_packet(world, &epoch, payload)))
             }
-            Operation::Compute(function) => function(),
-            _ => unreachable!("the source has the newest directory, no outbox and no stamps"),
+            operation => execute_locally(world, operation),
         })
     }
 
@@ -240,27 +226,4 @@ impl Source {
             .insert(requests.send_request(world, node, request, Some(subject)), responder);
         None
     }
-}
-
-/// Returns what the relay of `node` answers without asking its member, or `None` if it is down.
-fn answer_from_status(world: &World, node: NodeIndex, request: MemberRequest) -> Option<Vec<u8>> {
-    let (node, status) = (&world.nodes[node], world.nodes[node].get_status(world.now)?);
-    let offer = status.submission_epoch.and_then(|epoch| status.epoch_keys.get_key_value(&epoch));
-    Some(match (request, offer) {
-        // The member's refusal is concealed, so that packets also arrive during faults.
-        (MemberRequest::Health { .. }, Some((&epoch, keys))) => encode(&Health::Accepting {
-            epoch,
-            keys: keys.clone(),
-            opening_proof: None,
-            timestamps: BTreeMap::new(),
-            directory_version: node.directory_version,
-        }),
-        (MemberRequest::Health { .. }, None) => encode(&Health::Refusing(Refusal {
-            reason: RefusalReason::NotReady,
-            retry_after_ms: 0,
-        })),
-        (MemberRequest::OpenEpoch { .. }, _) => encode(&status.epoch),
-        (MemberRequest::DirectoryVersion, _) => encode(&node.directory_version),
-        (request, _) => unreachable!("{request:?} needs a stamp or a newer directory"),
-    })
 }

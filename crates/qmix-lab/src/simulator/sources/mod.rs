@@ -1,14 +1,18 @@
 //! The senders of tips in a simulation.
 
 mod driver;
+mod operations;
 mod packets;
 mod replays;
-mod scripted;
 
 use qmix_crypto::TipId;
 
 pub use driver::CoreSources;
-pub use scripted::Sources;
+pub use operations::{
+    answer_from_status, build_health, encode_response, execute_locally, parse_member,
+    start_submission,
+};
+pub use packets::{Requests, Subject, build_post};
 
 /// Returns the text of the tip with `tip_id`.
 pub fn build_tip_body(tip_id: TipId) -> Vec<u8> {

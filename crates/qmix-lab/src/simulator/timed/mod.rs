@@ -2,6 +2,7 @@
 
 mod faults;
 mod load;
+mod sources;
 
 use std::time::Duration;
 
@@ -149,18 +150,18 @@ pub fn run_scenario(
 ) -> Result<Report> {
     let mut faults = Faults::new(scenario)?;
     let mut world = build_world(scenario, specification, is_tracing)?;
-    let mut load = Load::new(scenario, specification.scale.get().into());
+    let mut load = Load::new(scenario, &world, specification.scale.get().into());
     let mut records = Vec::new();
     world.run_until(LOAD_START, |_, _, _| Ok(()))?;
     while world.now < get_end_time(scenario)
         && (world.now < to_time(scenario.get_end_seconds()) || !load.is_drained(&world))
     {
         faults.poll(&mut world, &mut records)?;
-        load.poll(&mut world, &faults);
+        load.poll(&mut world, &faults)?;
         world.run_until(world.now + STEP_INTERVAL, |world, node, action| {
             match action {
                 Action::Respond { id, response } => {
-                    load.handle_response(world, &faults, node, id, response)?
+                    load.sources.handle_response(world, &faults, node, id, response)?
                 }
                 Action::Emit(event) if !faults.is_byzantine(node) => {
                     record_event(world, node, event, &mut records)
@@ -170,6 +171,7 @@ pub fn run_scenario(
             Ok(())
         })?;
     }
+    load.sources.stop_all(&mut world);
     faults.finish(&mut world, &mut records);
     record_usage(&world, &mut records);
 
