@@ -307,7 +307,9 @@ impl Admission {
     /// Returns whether the gateway may take one more packet.
     pub fn is_admitting(&self, mut check: Check) -> bool {
         if self.expects_replacements {
-            check.burst_seconds += REPLACEMENT_BURST_SECONDS;
+            // Stamps keep their order, and the highest one a margin to the other members' limit.
+            let margin_seconds = Check::BLOCK.burst_seconds - check.burst_seconds;
+            check.burst_seconds += REPLACEMENT_BURST_SECONDS.min(margin_seconds / 2.0);
         }
         self.limits.rate > 0.0
             && !self.is_pipeline_full()

@@ -54,21 +54,27 @@ fn any_quorum_of_gateways_admits_the_rate_of_the_current_directory() {
 fn gateway_allows_a_burst_of_replacements_only_in_the_first_batches_of_an_epoch() {
     let mut group = Group::new(1, Parameters { epoch_seconds: 30, ..build_parameters() });
     group.set_admission_rate(0..MEMBER_COUNT, 60);
-    let measure_burst = |group: &mut Group| {
-        let submissions = [(); 100].map(|()| group.submit_new_packet(1));
+    let measure_burst = |group: &mut Group, gateway, stamp_level| {
+        let epoch = group.get_open_position().epoch;
+        let submissions = [(); 100].map(|()| {
+            let packet = group.generate_packet(epoch);
+            group.submit_stamped_packet(gateway, epoch, packet, stamp_level)
+        });
         group.run_for_ms(1500);
         submissions.into_iter().filter(|&index| group.is_saved(index)).count()
     };
-    assert_eq!(measure_burst(&mut group), 60);
+    assert_eq!(measure_burst(&mut group, 1, 0), 60);
     group.run_for_ms(25_000);
     group.run_until(|group| group.get_open_position().epoch == Epoch(1));
     let first_batch = group.get_open_position().number;
-    assert_eq!(measure_burst(&mut group), 80);
+    assert_eq!(measure_burst(&mut group, 1, 0), 80);
+    // The other members acknowledge a burst of 100.
+    assert_eq!(measure_burst(&mut group, 3, 20), 90);
     while group.get_open_position().number.0 < first_batch.0 + 3 {
         group.submit_new_packet(2);
         group.run_for_ms(1000);
     }
-    assert_eq!(measure_burst(&mut group), 60);
+    assert_eq!(measure_burst(&mut group, 1, 0), 60);
 }
 
 /// Two lanes of 100 packets/s get 150 each for 20 s. Returns the number of refusals.
