@@ -36,6 +36,10 @@ processor seconds per GB sent and received, of which about 2.5 are the rest of a
 0.4 took 11.3 in run 1, without the emulated cap that the others had. One thread for both directions would halve the most that a relay can
 carry, and let a flood of the peer port delay its own votes.
 
+The whole cascade at 1,000 tips/s with light clients, on 32 idle AMD EPYC cores, in three alternating runs: 22.3 to 23.1 ms of relay time per tip
+before these changes (13c0c34d), and 19.9 to 20.3 ms after them (af9092f4). That is 11% less. The links remain several times above their limit. Each link
+thread still wakes about 200 times a second, and even with an MTU of 12,000 three quarters of their time remain.
+
 The receiver also strips frames in place now, so a batch from the kernel reaches quinn whole. Only datagrams that wait or belong to a parity block are copied.
 
 ## quinn's pacer
