@@ -425,10 +425,27 @@ def test_known_issue_fetch_with_wait_disconnects_at_its_first_tip(
     assert time.monotonic() - start_time >= 120
 
 
+def prepare_bulk_deletion(url: str, headers: dict[str, str], search_text: str) -> str:
+    """Sends the page's requests up to the confirmation, and returns the path of the deletion."""
+
+    def request_body(path: str, body: bytes | None = None) -> bytes:
+        all_headers = headers | {"content-type": "application/json"}
+        request = urllib.request.Request(f"{url}api/{path}", body, all_headers)
+        with urllib.request.urlopen(request) as response:
+            return bytes(response.read())
+
+    selection_id = int(request_body("selections", request_body(f"sequences?text={search_text}")))
+    effects = json.loads(request_body(f"deletion-effects?selection_id={selection_id}"))
+    return f"tips?selection_id={selection_id}&reply_selection_id={effects['reply_selection_id']}"
+
+
 def delete_tips_on_full_disk(
-    devnet: Devnet, files: list[Argument], tmp_path: Path, path: str
+    devnet: Devnet, files: list[Argument], tmp_path: Path, search_text: str | None
 ) -> tuple[int, int]:
-    """Returns the status of the request DELETE api/path, and the number of remaining tips."""
+    """Deletes the matches of search_text, or else tip 1.
+
+    Returns the status of the deletion, and the number of remaining tips.
+    """
     disk = tmp_path / "disk"
     disk.mkdir()
     serve = [BINARY, "newsroom", "serve", "--config", devnet.config, *files[:3], disk / "inbox"]
@@ -437,6 +454,7 @@ def delete_tips_on_full_disk(
         try:
             _, url = next(iter(process.stdout or [])).split()
             headers = {"origin": "/".join(url.split("/")[:3])}
+            path = prepare_bulk_deletion(url, headers, search_text) if search_text else "tips/1"
             request = urllib.request.Request(f"{url}api/{path}", method="DELETE", headers=headers)
             try:
                 deletion = urllib.request.urlopen(request)
@@ -448,12 +466,12 @@ def delete_tips_on_full_disk(
             process.terminate()
 
 
-@pytest.mark.parametrize(("tip_count", "path"), [(1, "tips/1"), (24, "tips?text=junk&before=99")])
+@pytest.mark.parametrize(("tip_count", "search_text"), [(1, None), (24, "junk")])
 def test_tips_are_deleted_on_a_full_disk(
-    devnet: Devnet, files: list[Argument], tmp_path: Path, tip_count: int, path: str
+    devnet: Devnet, files: list[Argument], tmp_path: Path, tip_count: int, search_text: str | None
 ) -> None:
     insert_tips(tmp_path / "inbox", ["junk" * 4000] * tip_count)
-    status, remaining_count = delete_tips_on_full_disk(devnet, files, tmp_path, path)
+    status, remaining_count = delete_tips_on_full_disk(devnet, files, tmp_path, search_text)
     assert (status // 100, remaining_count) == (2, 0)
 
 
@@ -463,7 +481,7 @@ def test_known_issue_no_tip_is_deleted_on_a_full_disk_without_the_reserve(
 ) -> None:
     insert_tips(tmp_path / "inbox", ["junk"])
     (tmp_path / "inbox-reserve").unlink()
-    assert delete_tips_on_full_disk(devnet, files, tmp_path, "tips/1")[1] == 0
+    assert delete_tips_on_full_disk(devnet, files, tmp_path, None)[1] == 0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
