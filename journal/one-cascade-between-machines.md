@@ -88,3 +88,9 @@ The limits are for the median, with instant machines and unlimited bandwidth. Th
 The slowest member was relay-0-2-5, on machine 2. It held each batch for 1.04 s, and the median member for 0.33 s: 0.66 s for its links, 0.06 s computing, 0.26 s for a core and 0.06 s for its disk. Its host took 12% of the machine's processor time.
 
 No client machine was starved.
+
+## At the new default rate
+
+The default of 2,006 tips/s rests on the simulator and on scaled runs, because the unscaled worst case saturates one
+machine. Does it hold with a machine for each relay, on the worst working links and on ordinary ones? And how far above it
+do `flood` with `stall`, and `silent`, now pass?
