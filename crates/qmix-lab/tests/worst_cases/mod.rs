@@ -38,11 +38,15 @@ fn verify_deadline_and_saved_fraction(
 }
 
 /// Runs the scenario `text` with a load of 88% of its rate instead of `load`. A run that saves under
-/// 85% fails with another message, which a known issue does not expect.
-fn verify_no_refusal_below_the_rate(text: &str, load: u32, scale: u32) {
+/// 85% fails with a message that no known issue expects.
+fn run_below_the_rate(text: &str, load: u32, scale: u32) -> Report {
     let rate = Scenario::parse(text).unwrap().parameters.admission_rate;
     let text = text.replace(&format!("[[0, {load}]]"), &format!("[[0, {}]]", rate * 88 / 100));
-    let report = verify_deadline_and_saved_fraction(&Scenario::parse(&text).unwrap(), scale, 0.85);
+    verify_deadline_and_saved_fraction(&Scenario::parse(&text).unwrap(), scale, 0.85)
+}
+
+fn verify_no_refusal_below_the_rate(text: &str, load: u32, scale: u32) {
+    let report = run_below_the_rate(text, load, scale);
     assert!(report.tips.saved == report.tips.offered, "tips were refused below the rate: {report}");
 }
 
@@ -106,6 +110,14 @@ fn epochs_last_batch_keeps_the_deadline_with_two_faulty_members() {
 #[should_panic(expected = "tips were refused below the rate")]
 fn known_issue_flood_that_moves_between_three_pairs_causes_no_refusal() {
     verify_no_refusal_below_the_rate(MOVING_FLOOD, 1330, 125);
+}
+
+#[test]
+#[should_panic(expected = "too few tips were saved")]
+fn known_issue_flood_that_moves_between_three_pairs_leaves_nine_tenths_saved() {
+    let report = run_below_the_rate(MOVING_FLOOD, 1330, 125);
+    let min_saved_count = MIN_SAVED_FRACTION * report.tips.offered as f64;
+    assert!(report.tips.saved as f64 >= min_saved_count, "too few tips were saved: {report}");
 }
 
 #[test]
