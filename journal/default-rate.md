@@ -52,7 +52,8 @@ new connection's parity. Scales of 5 and 2.5 agreed within 0.3 s.
 | The same, 81% busy including the drain | 1,000 | 1,945 | 1 | 48% | **44.5 s** | 51.2 s |
 | The shared machine with IFMA; all groups stall, and only the middle one floods | 1,000 | 1,950 | 1 | 100% | 24.9 s | 26.6 s |
 
-**No unscaled run with all three groups flooded has passed.** Its batches waited 4.9 s for a core, against 0.3 s when scaled, but a limit of fixed size in the transport would
+**On one machine, no unscaled run with all three groups flooded has passed.** [Between machines](one-cascade-between-machines.md#at-the-new-default-rate) one did, with an MTU of 9,000.
+The failed run's batches waited 4.9 s for a core, against 0.3 s when scaled, but a limit of fixed size in the transport would
 have looked similar. The last row separates the two: with processor time to spare, the flooded group took a median of 4.7 s for its layers, and the scaled runs 4.3 to 4.7 s.
 
 The one pass at 2,500 is not robust. Scaled runs at a load average of 100 took 34 s or more.

@@ -94,3 +94,78 @@ No client machine was starved.
 The default of 2,006 tips/s rests on the simulator and on scaled runs, because the unscaled worst case saturates one
 machine. Does it hold with a machine for each relay, on the worst working links and on ordinary ones? And how far above it
 do `flood` with `stall`, and `silent`, now pass?
+
+The method is the same, on other machines. All four runs had `flood` with `stall`; `silent` was not repeated. c48ca3cb adds
+the shorter last batch of an epoch to ddf990cd. "Worst links" are emulated between the relays only: 300 ms, 2% loss and
+queues of 25 ms, with members 1 and 2 faulty. Their MTU was 9,000, because by arithmetic the tunnels cannot carry this
+load at 1,500. No run lost or repeated a tip.
+
+| Build | Links | Tips/s | Saved | Submission to inbox: half / 99% / last | Last from the receipt | Most that a relay's host took |
+|---|---|---|---|---|---|---|
+| ddf990cd | Worst | 1,980, default rate | 100% | 24.3 / 29.8 / 33.9 s | 28.3 s | 23% |
+| ddf990cd | Ordinary | 1,980, default rate | 99.995% | 18.0 / 23.4 / 28.2 s | 21.8 s | 45% |
+| c48ca3cb | Ordinary | 3,000 | 100% | 21.9 / 26.8 / **30.8 s** (36 tips over 30 s) | 24.3 s | 17% |
+| c48ca3cb | Ordinary | 3,500 | **68%** | **30.3 / 40.2 / 50.6 s** | **39.1 s** | 28% |
+
+| Critical path, mean seconds | Total | Link delay | Waiting for the link | Computing | Waiting for a core | Disk | Timers | Unexplained |
+|---|---|---|---|---|---|---|---|---|
+| Worst links, 1,980 | 18.46 | 10.44 | 4.96 | 0.42 | 0.88 | 0.09 | 0.47 | 1.20 |
+| 1,980 | 11.67 | 6.07 | 3.11 | 0.38 | 1.04 | 0.10 | 0.27 | 0.69 |
+| 3,000 | 13.64 | 6.31 | 5.24 | 0.45 | 0.87 | 0.07 | 0.26 | 0.43 |
+| 3,500 | 16.66 | 5.84 | 7.22 | 0.46 | 1.85 | 0.10 | 0.25 | 0.92 |
+| 3,500, slowest batch | 30.63 | 6.93 | 17.64 | 0.74 | 4.67 | 0.38 | 0.27 | 0.00 |
+
+**What stands in the way.**
+
+- The worst links bind the default: 1.7 s are left at 2,006 tips/s, while ordinary links leave 5.7 s at 3,000. A higher
+  default needs a rate that follows the measured delays.
+- Under a flood, the cascade breaks down between 3,000 and 3,500 tips/s. With `admission_rate` 3,850 and two full lanes it
+  must carry about 5,300 packets/s, cover included, and a link of 1 Gbit/s carries 5,840 before parity and junk. Waiting
+  for links grows to 17.6 s, admission reacts only to the late batch, and a third of the tips are refused. So the next
+  gain must come from fewer bytes: direct joins, and smaller shares for flooders' junk.
+- At 3,000 tips/s, every tip was in its inbox 24.3 s after its receipt, but a receipt took up to 7.6 s, against a median of
+  2.7 s. The late tips are thus those with a slow receipt. Backup gateways aim at them.
+
+The whole table at the default rate, on ordinary links:
+
+| Seconds of a tip | Half | 90% | 99% | Last | Limit |
+|---|---|---|---|---|---|
+| from submission to receipt | 2.7 | 3.2 | 5.8 | 6.7 | 1.7 |
+| from receipt to inbox | 15.3 | 18.0 | 20.5 | 21.8 | 8.7 |
+| in all | 18.0 | 20.9 | 23.4 | 28.2 | 10.5 |
+
+| Seconds from a batch's first report until an honest member had | Half | 90% | 99% | Last | Limit |
+|---|---|---|---|---|---|
+| entry decision | 1.0 | 1.1 | 2.6 | 2.7 | 0.9 |
+| entry layers | 3.2 | 4.3 | 5.6 | 5.7 | 2.3 |
+| entry certificate | 3.9 | 4.6 | 5.9 | 5.9 | 2.6 |
+| middle decision | 5.8 | 6.8 | 8.1 | 8.1 | 3.9 |
+| middle layers | 6.7 | 8.5 | 9.7 | 9.7 | 4.5 |
+| middle certificate | 7.8 | 9.0 | 9.9 | 10.0 | 4.9 |
+| exit decision | 9.7 | 12.6 | 14.9 | 15.0 | 5.9 |
+| exit layers | 11.0 | 13.6 | 14.6 | 14.8 | 6.2 |
+| exit certificate | 12.4 | 15.3 | 15.6 | 15.7 | 6.7 |
+
+The limits are for the median, with instant machines and unlimited bandwidth. That of a batch is the link delay on its measured critical path. A receipt takes 4 delays, whose mean is 173 ms, and a tip waits for half of the batch interval of 3.5 s. A source adds 6 such delays, and a newsroom 2.
+
+| Share of a relay machine (21 in all) | Mean | 90th percentile | Highest |
+|---|---|---|---|
+| Relays computing | 12% | 17% | 21% |
+| Other work | 9% | 13% | 14% |
+| Taken by the host | 8% | 18% | 45% |
+| Waiting for the disk | 0% | 1% | 1% |
+| Idle | 71% | 85% | 86% |
+| Sending, of its relays' bandwidth | 44% | 54% | 57% |
+
+| Critical path of 33 of 33 batches, mean s | Total | Link delay | Waiting for the link | Computing | Waiting for a core | Disk | Timers | Unexplained |
+|---|---|---|---|---|---|---|---|---|
+| entry | 3.35 | 2.07 | 0.72 | 0.13 | 0.18 | 0.01 | 0.10 | 0.14 |
+| middle | 3.33 | 1.94 | 0.93 | 0.12 | 0.17 | 0.00 | 0.06 | 0.11 |
+| exit | 4.99 | 2.06 | 1.46 | 0.14 | 0.69 | 0.09 | 0.11 | 0.44 |
+| all | 11.67 | 6.07 | 3.11 | 0.38 | 1.04 | 0.10 | 0.27 | 0.69 |
+| all, in the slowest tenth of the batches | 15.46 | 4.65 | 5.00 | 0.35 | 1.37 | 0.16 | 0.28 | 3.65 |
+| all, in the slowest: batch 7 of cascade 0 | 15.58 | 6.59 | 5.66 | 0.50 | 2.48 | 0.15 | 0.21 | 0.00 |
+
+The slowest member was relay-0-2-5, on machine 2. It held each batch for 1.14 s, and the median member for 0.17 s: 0.41 s for its links, 0.04 s computing, 0.60 s for a core and 0.08 s for its disk. Its host took 45% of the machine's processor time.
+
+**A client machine was starved, so the tips' times may not be the network's** (1 findings): machine 26: steal_percent reached 51, from 30 s on.

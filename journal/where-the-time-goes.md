@@ -108,3 +108,8 @@ under 1%. The timers that fill the worst case hardly appear in the mean. No memb
 
 **The wait for a core is this machine's, and not the design's.** The run had priority on 24 of 32 cores, which it shared with its
 own clients and with compilers, and the machine was 1 to 2% idle. The relays took 28% of it, and 47% under the flood.
+
+## After the first changes to the path
+
+[One cascade between machines](one-cascade-between-machines.md) has these tables, for one cascade with real clients'
+connections. The full size has not been run again.
