@@ -17,7 +17,7 @@ use qmix_newsroom::{ExitNetwork, Follower, Inbox};
 use qmix_protocol::directory::SignedDirectory;
 use qmix_relay::buckets::{ArchiveConfig, BucketStatus};
 use qmix_relay::identity_file::read_identity_file;
-use qmix_relay::{Environment, Relay, RelayConfig};
+use qmix_relay::{Environment, LinkThreads, Relay, RelayConfig};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 use walkdir::WalkDir;
@@ -98,7 +98,10 @@ impl Network {
         let bucket_quota_bytes = if relay.member == 1 { 1 } else { u64::MAX };
         let location = self.root.path().join("archive").to_string_lossy().into();
         config.archive = Some(ArchiveConfig { location, bucket_quota_bytes });
-        Relay::start(Environment::new(&config), config).await
+        // The fuzzers advance the clock of the test's runtime, and count the panics on its thread.
+        let start_link_threads =
+            || Ok(LinkThreads::from_runtime(tokio::runtime::Handle::current()));
+        Relay::start(Environment { start_link_threads, ..Environment::new(&config) }, config).await
     }
 
     /// Returns the relays, entry group first, once the cascade accepts packets.

@@ -30,4 +30,10 @@ impl LinkThreads {
         };
         Ok(Self { inbound: start_thread()?, outbound: start_thread()?, _stop_guard: stop_guard })
     }
+
+    /// Starts no thread, and runs both directions on `runtime`, with its clock.
+    pub fn from_runtime(runtime: Handle) -> Self {
+        let stop_guard = CancellationToken::new().drop_guard();
+        Self { inbound: runtime.clone(), outbound: runtime, _stop_guard: stop_guard }
+    }
 }

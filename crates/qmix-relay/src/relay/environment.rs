@@ -1,6 +1,7 @@
 //! The dependencies of a relay, which the program that runs it supplies.
 
 use std::future::ready;
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -10,6 +11,7 @@ use rand::TryRngCore;
 use rand::rngs::OsRng;
 
 use crate::monitoring::log::log_event;
+use crate::net::threads::LinkThreads;
 use crate::net::udp::bind_socket;
 use crate::services::{EventSink, KeyGenerator, MemberFactory, SocketFactory};
 use crate::storage::{LocalVolume, Volume};
@@ -24,6 +26,7 @@ pub type HealthChecker = dyn Fn(&RelayHandle, SocketAddr) -> HealthAnswer + Send
 pub struct Environment {
     pub volume: Arc<dyn Volume>,
     pub bind_socket: Arc<SocketFactory>,
+    pub start_link_threads: fn() -> io::Result<LinkThreads>,
     pub generate_key: Arc<KeyGenerator>,
     pub build_member: Arc<MemberFactory>,
     pub build_router: Arc<RouterFactory>,
@@ -37,6 +40,7 @@ impl Environment {
         Self {
             volume: Arc::new(LocalVolume(config.data_directory.clone())),
             bind_socket: Arc::new(|address, _| bind_socket(address)),
+            start_link_threads: LinkThreads::start,
             // A generator in this process would keep the state from which an erased key came.
             generate_key: Arc::new(|_| OneTimeSecret::generate(&mut OsRng.unwrap_err())),
             build_member: Arc::new(|member, _| member),

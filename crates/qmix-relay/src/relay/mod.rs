@@ -25,7 +25,6 @@ use crate::https::server::{Server, ServerLimits};
 use crate::https::spool::ResponseSpool;
 use crate::identity_file::read_identity_file;
 use crate::net::listener::bind_listener;
-use crate::net::threads::LinkThreads;
 use crate::net::tls::TlsIdentity;
 use crate::process::{raise_file_limit, wait_for_shutdown};
 use crate::removed_entries::RemovedEntries;
@@ -61,7 +60,7 @@ impl Relay {
         let identity = read_identity_file(&config.identity_key_file)?;
         let scope = Scope::create_root();
         let scope_guard = scope.cancel_on_drop();
-        let link_threads = LinkThreads::start()?;
+        let link_threads = (environment.start_link_threads)()?;
         let services = Arc::new(Services {
             disk: Disk::open(&config.data_directory, environment.volume.clone())?,
             volume: environment.volume,

@@ -170,6 +170,7 @@ impl Probe {
         let emulator = Emulator::new(settings)
             .with_filter(move |_| !links.is_partitioned.load(Ordering::SeqCst));
         Environment {
+            start_link_threads: crate::LinkThreads::start,
             volume: self.clone(),
             bind_socket: Arc::new(move |address, name| {
                 Ok(emulator.wrap_socket((production.bind_socket)(address, name)?, name))
