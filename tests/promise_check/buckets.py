@@ -33,10 +33,12 @@ class Certificate:
 def read_certificate(reader: Reader, group: Group) -> Certificate:
     start = reader.offset
     number, epoch, _, packet_count = struct.unpack("<QQ?I", reader.read_bytes(21))
-    bucket_root = reader.read_bytes(3 * 32 + 1 + 32 + 8)[-40:-8]
-    statement = reader.data[start : reader.offset]
-    group.read_signature(reader, "qmix/batch", statement)
-    return Certificate(Batch(number, packet_count, statement), epoch, bucket_root)
+    reader.read_bytes(2 * 32)
+    prefix = reader.data[start : reader.offset]
+    ledger_digest, suffix = reader.read_bytes(32), reader.read_bytes(1 + 32 + 8)
+    group.read_signature(reader, "qmix/batch", prefix + ledger_digest + suffix)
+    batch = Batch(number, packet_count, prefix + suffix, ledger_digest)
+    return Certificate(batch, epoch, bucket_root=suffix[1:33])
 
 
 def request_latest_batch(network: Network, relay: Relay) -> Batch | None:

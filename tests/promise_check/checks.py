@@ -52,8 +52,18 @@ def check_deliveries(name: str, deliveries: list[Delivery], history: History) ->
 
 def check_batches(history: History) -> list[str]:
     batches = set(history.batches)
-    counts = Counter(batch.number for batch in batches)
-    violations = [f"batch {key} has {count} outputs" for key, count in counts.items() if count > 1]
+    distinct_values = {
+        "outputs": {(batch.number, batch.output) for batch in batches},
+        "ledgers": {
+            (item.number, item.ledger_digest) for item in batches if any(item.ledger_digest)
+        },
+    }
+    violations = [
+        f"batch {number} has {count} {name}"
+        for name, values in distinct_values.items()
+        for number, count in Counter(number for number, _ in values).items()
+        if count > 1
+    ]
     return violations + [
         f"batch {batch.number} has {batch.packet_count} packets; expected {MIN_BATCH_SIZE} or more"
         for batch in batches

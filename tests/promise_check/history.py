@@ -36,7 +36,10 @@ class Batch:
 
     number: int
     packet_count: int
-    statement: bytes
+    output: bytes
+    """The signed statement without its ledger digest."""
+    ledger_digest: bytes
+    """Zero in a publication, which names no ledger."""
 
 
 @dataclass

@@ -17,12 +17,13 @@ from .history import (
     Submission,
 )
 
+BATCH = Batch(1, 1000, output=b"a", ledger_digest=b"\1" * 32)
 DELIVERY = Delivery("desk", "01", b"text", time=20)
 
 
 def build_history(*downloaded: Delivery) -> History:
     submission = Submission("desk", b"text", 8, EXIT_SAVED, tip_id="01", receipt_time=10)
-    return History([submission], [DELIVERY], [DELIVERY], list(downloaded), [Batch(1, 1000, b"a")])
+    return History([submission], [DELIVERY], [DELIVERY], list(downloaded), [BATCH])
 
 
 def test_correct_history_passes() -> None:
@@ -78,9 +79,20 @@ def test_delivery_of_a_refused_tip_is_detected() -> None:
 
 def test_small_and_competing_batches_are_detected() -> None:
     history = build_history(DELIVERY)
-    history.batches.append(Batch(1, 999, b"b"))
+    history.batches.append(Batch(1, 999, b"b", BATCH.ledger_digest))
     competing, small = find_wrong_results(history)
     assert "2 outputs" in competing and "999 packets" in small
+
+
+def test_publication_may_differ_from_its_certificate_only_by_a_zero_ledger_digest() -> None:
+    def check_second_batch(output: bytes, ledger_digest: bytes) -> list[str]:
+        history = build_history(DELIVERY)
+        history.batches.append(Batch(1, 1000, output, ledger_digest))
+        return find_wrong_results(history)
+
+    assert check_second_batch(b"a", bytes(32)) == []
+    assert check_second_batch(b"b", bytes(32)) == ["batch 1 has 2 outputs"]
+    assert check_second_batch(b"a", b"\2" * 32) == ["batch 1 has 2 ledgers"]
 
 
 def test_only_an_outage_within_the_bound_excuses_a_late_tip() -> None:
