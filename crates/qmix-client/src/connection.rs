@@ -239,6 +239,11 @@ async fn start_tls(
     Ok(stream)
 }
 
+/// Opens a TCP connection without TLS. `proxy` is as in [`Connection::open`].
+pub async fn connect_tcp(address: &str, proxy: Option<&str>) -> Result<TcpStream, ConnectionError> {
+    connect_socket(address, proxy, ConnectOptions::default()).await
+}
+
 pub(crate) async fn connect_socket(
     address: &str,
     proxy: Option<&str>,

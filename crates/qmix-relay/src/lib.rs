@@ -49,6 +49,7 @@ pub use config::{RelayConfig, identity_file};
 pub use handle::{MemberHandle, RelayHandle};
 pub use https::gateway;
 pub use https::handshake::HealthAnswer;
+pub use net::listener::{accept_connections, bind_listener};
 pub use net::threads::LinkThreads;
 pub use net::udp::{MIN_UDP_BUFFER_BYTES, UDP_BUFFER_BYTES, enlarge_udp_buffers};
 pub use relay::environment::Environment;

@@ -6,6 +6,7 @@
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
 pub mod authority;
+pub mod bridge;
 pub mod cli;
 pub mod commands;
 pub mod devnet;

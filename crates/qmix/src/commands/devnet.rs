@@ -1,6 +1,7 @@
 //! `qmix devnet`.
 
 use std::fs::{self, File};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -12,12 +13,14 @@ use qmix_relay::process::wait_for_shutdown;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use crate::bridge::BoundBridge;
 use crate::devnet::process::ChildArguments;
 use crate::devnet::{Devnet, LinkSpec, NetworkSpec};
 use crate::exit::{ExitStatus, WithExitStatus};
 use crate::{errln, outln};
 
 const FORMAT_VERSION: u32 = 1;
+const BRIDGE_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
 const MAX_DELAY_MS: u32 = 10_000;
 const REAP_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -95,7 +98,10 @@ impl UpArguments {
             .with_exit_status(ExitStatus::BadInput)?;
         spec.write_newsroom_keys(&root)?;
         let mut devnet = Devnet::start(&spec, &root, first_port).await?;
-        write_process_list(&devnet, &root)?;
+        let bridge = BoundBridge::bind(devnet.client_config.clone(), BRIDGE_ADDRESS).await?;
+        let bridge_url = bridge.url.clone();
+        tokio::spawn(bridge.serve_browsers());
+        write_process_list(&devnet, &root, &bridge_url)?;
         if devnet.directory.get_reply_cascade().is_none() {
             errln!(
                 "note: release 0.1 created this network, so its mailbox keys support no replies or \
@@ -105,7 +111,7 @@ impl UpArguments {
         errln!("started {} relays; waiting until they accept tips", devnet.processes.len());
         devnet.wait_until_ready().await?;
         outln!(
-            "ready: {} relays, {} mailboxes, client configuration {}",
+            "ready: {} relays, {} mailboxes, bridge {bridge_url}, client configuration {}",
             devnet.processes.len(),
             spec.mailbox_count,
             root.join("client.toml").display()
@@ -182,7 +188,7 @@ fn lock_directory(root: &Path) -> Result<File> {
     Ok(lock)
 }
 
-fn write_process_list(devnet: &Devnet, root: &Path) -> Result<()> {
+fn write_process_list(devnet: &Devnet, root: &Path, bridge_url: &str) -> Result<()> {
     let relays: Vec<_> = (devnet.processes.iter())
         .map(|process| {
             json!({
@@ -196,6 +202,7 @@ fn write_process_list(devnet: &Devnet, root: &Path) -> Result<()> {
             })
         })
         .collect();
-    let content = json!({ "format_version": FORMAT_VERSION, "relays": relays });
+    let content =
+        json!({ "format_version": FORMAT_VERSION, "relays": relays, "bridge": bridge_url });
     Ok(write_public_file(&root.join("devnet.json"), &serde_json::to_vec_pretty(&content)?)?)
 }

@@ -1,6 +1,7 @@
 //! One module per command group. Each has an `Arguments` type with a `run` method.
 
 pub mod authority;
+pub mod bridge;
 pub mod demo;
 pub mod devnet;
 pub mod mirror_replies;
@@ -21,6 +22,8 @@ pub enum Command {
     Relay(relay::Arguments),
     /// Build and sign the directory
     Authority(authority::Arguments),
+    /// Forward the connections of browsers to the relays
+    Bridge(bridge::Arguments),
     /// Keep copying the reply files to a static web mirror
     MirrorReplies(mirror_replies::Arguments),
     /// Show the health of every group and member
@@ -38,6 +41,7 @@ impl Command {
             Self::Newsroom(arguments) => run_async(arguments.run()),
             Self::Relay(arguments) => arguments.run(),
             Self::Authority(arguments) => run_async(arguments.run()),
+            Self::Bridge(arguments) => run_async(arguments.run()),
             Self::MirrorReplies(arguments) => run_async(arguments.run()),
             Self::Status(arguments) => run_async(arguments.run()),
             Self::Devnet(arguments) => run_async(arguments.run()),
