@@ -1,5 +1,6 @@
 //! Microbenchmarks: `qmix-lab bench`.
 
+mod bridge;
 mod peel;
 mod qmix_workload;
 mod sphinx_workload;
@@ -16,11 +17,14 @@ pub struct BenchArguments {
 enum Benchmark {
     /// Time one whole layer (peel, sort, digest) and one sphinx-packet hop on one core
     Peel(peel::PeelArguments),
+    /// Time a bridge on one thread, with a new connection for each packet
+    Bridge(bridge::BridgeArguments),
 }
 
 /// Runs the selected benchmark. Fails if any timed operation gave a wrong result.
 pub fn run_bench(arguments: BenchArguments) -> anyhow::Result<()> {
     match arguments.benchmark {
         Benchmark::Peel(arguments) => peel::run_peel_benchmark(&arguments),
+        Benchmark::Bridge(arguments) => bridge::run_bridge_benchmark(&arguments),
     }
 }

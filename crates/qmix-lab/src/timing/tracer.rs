@@ -160,7 +160,7 @@ struct Round {
     wake_delay: f64,
 }
 
-fn get_thread_cpu_seconds() -> f64 {
+pub fn get_thread_cpu_seconds() -> f64 {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default().as_secs_f64()
 }
 
