@@ -2,66 +2,29 @@
 
 use std::io;
 use std::net::IpAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
-use hyper::client::conn::http1::{self, SendRequest};
-use hyper::{Method, Request, StatusCode, header};
+use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
+pub(crate) use qmix_http::read_response;
+pub use qmix_http::{ConnectionError, decode_body};
+use qmix_http::{RequestSender, TlsStream, receive_health_list, send_request};
 use qmix_protocol::CascadeId;
 use qmix_protocol::api::Health;
 use qmix_protocol::context::encode;
 use qmix_protocol::directory::RelayDescriptor;
 pub use qmix_source_core::{HealthList, format_health_path};
-use rustls::{AlertDescription, CertificateError};
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinHandle;
-use tokio_rustls::TlsConnector;
-use tokio_rustls::client::TlsStream;
 use tokio_socks::tcp::Socks5Stream;
 
 use crate::coalescing::{CoalescingStream, delay_acknowledgements};
 use crate::happy_eyeballs::connect_to_any;
-use crate::tls;
 
-/// Upper bound on the body of an error response.
-const MAX_ERROR_BYTES: usize = 4096;
 const RECEIVE_BUFFER_BYTES: u32 = 4 << 20;
-
-#[derive(Debug, thiserror::Error)]
-pub enum ConnectionError {
-    #[error("cannot connect to {address}: {cause}")]
-    Connect { address: String, cause: io::Error },
-    #[error("cannot connect to {address} through the SOCKS5 proxy {proxy}: {cause}")]
-    Proxy { address: String, proxy: String, cause: tokio_socks::Error },
-    #[error("the server at {address} does not have the identity key that the directory lists")]
-    WrongIdentity { address: String },
-    /// The answer to a health check. It is not authenticated.
-    #[error("the server at {address} is overloaded")]
-    Overloaded { address: String },
-    #[error("the TLS handshake with {address} failed: {cause}")]
-    Handshake { address: String, cause: io::Error },
-    #[error("the HTTP request failed: {0}")]
-    Http(Box<dyn std::error::Error + Send + Sync>),
-    /// `message` is the relay's untrusted text, so it is displayed with escapes.
-    #[error("the relay answered with HTTP status {status}: {message:?}")]
-    Status { status: u16, message: String },
-    #[error("the response body exceeds the limit of {max_bytes} bytes")]
-    TooLarge { max_bytes: usize },
-    #[error("the response body does not decode: {0}")]
-    Decode(io::Error),
-}
-
-impl From<hyper::Error> for ConnectionError {
-    fn from(error: hyper::Error) -> Self {
-        Self::Http(error.into())
-    }
-}
 
 /// An HTTP/1.1 connection over TLS that shares no state with any other. Dropping it closes it.
 ///
@@ -69,7 +32,7 @@ impl From<hyper::Error> for ConnectionError {
 /// after a cancelled call or any error other than [`ConnectionError::Status`].
 #[derive(Debug)]
 pub struct Connection {
-    sender: SendRequest<Full<Bytes>>,
+    sender: RequestSender,
     task: JoinHandle<hyper::Result<()>>,
     pub(crate) health_list: HealthList,
 }
@@ -116,11 +79,7 @@ impl Connection {
         options: ConnectOptions,
     ) -> Result<Self, ConnectionError> {
         let mut stream = start_tls(socket, relay, options).await?;
-        let classify_error = |cause| classify_handshake_error(&relay.public_address, cause);
-        let health_list = match stream.get_ref().1.alpn_protocol() {
-            Some(_) => decode_body(&read_health_list(&mut stream).await.map_err(classify_error)?)?,
-            None => HealthList::new(),
-        };
+        let health_list = receive_health_list(&mut stream, relay).await?;
         let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
         Ok(Self { sender, task: tokio::spawn(connection), health_list })
     }
@@ -132,7 +91,7 @@ impl Connection {
 
     /// Returns the body of a successful `GET`, which has at most `max_bytes`.
     pub async fn get(&mut self, path: &str, max_bytes: usize) -> Result<Bytes, ConnectionError> {
-        self.send_request(Method::GET, path, Bytes::new(), max_bytes).await
+        send_request(&mut self.sender, path, None, max_bytes).await
     }
 
     /// Returns the body of a successful `POST`, which has at most `max_bytes`.
@@ -142,7 +101,7 @@ impl Connection {
         body: Bytes,
         max_bytes: usize,
     ) -> Result<Bytes, ConnectionError> {
-        self.send_request(Method::POST, path, body, max_bytes).await
+        send_request(&mut self.sender, path, Some(body), max_bytes).await
     }
 
     /// Like [`Self::get`], and decodes the response.
@@ -163,31 +122,12 @@ impl Connection {
     ) -> Result<T, ConnectionError> {
         decode_body(&self.post(path, encode(value).into(), max_bytes).await?)
     }
-
-    async fn send_request(
-        &mut self,
-        method: Method,
-        path: &str,
-        body: Bytes,
-        max_bytes: usize,
-    ) -> Result<Bytes, ConnectionError> {
-        let request = Request::builder().method(method).uri(path).header(header::HOST, "qmix");
-        let request =
-            request.body(Full::new(body)).map_err(|error| ConnectionError::Http(error.into()))?;
-        self.sender.ready().await?;
-        read_response(self.sender.send_request(request).await?, max_bytes).await
-    }
 }
 
 impl Drop for Connection {
     fn drop(&mut self) {
         self.task.abort();
     }
-}
-
-/// Decodes a Borsh-encoded response body.
-pub fn decode_body<T: BorshDeserialize>(body: &[u8]) -> Result<T, ConnectionError> {
-    borsh::from_slice(body).map_err(ConnectionError::Decode)
 }
 
 /// Lets the connections of a socket that is not connected yet open with a large window, which saves
@@ -228,13 +168,8 @@ async fn start_tls(
     relay: &RelayDescriptor,
     options: ConnectOptions,
 ) -> Result<TlsStream<CoalescingStream>, ConnectionError> {
-    let (address, stream) = (&relay.public_address, CoalescingStream::new(socket));
-    let mut config = tls::build_client_config(relay.identity.signing_key);
-    if options.is_health_check {
-        config.alpn_protocols = tls::HEALTH_CHECK_PROTOCOLS.map(Vec::from).into();
-    }
-    let handshake = TlsConnector::from(Arc::new(config)).connect(tls::get_server_name(), stream);
-    let mut stream = handshake.await.map_err(|cause| classify_handshake_error(address, cause))?;
+    let stream = CoalescingStream::new(socket);
+    let mut stream = qmix_http::start_tls(stream, relay, options.is_health_check).await?;
     stream.get_mut().0.end_handshake();
     Ok(stream)
 }
@@ -286,78 +221,6 @@ async fn connect_through_proxy(address: &str, proxy: &str) -> Result<TcpStream, 
     connect.await.map(Socks5Stream::into_inner).map_err(|cause| ConnectionError::Proxy {
         address: address.into(),
         proxy: proxy.into(),
-        cause,
+        cause: cause.into(),
     })
-}
-
-async fn read_health_list(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
-    let mut bytes = vec![0; stream.read_u16_le().await?.into()];
-    stream.read_exact(&mut bytes).await?;
-    Ok(bytes)
-}
-
-fn classify_handshake_error(address: &str, cause: io::Error) -> ConnectionError {
-    let address = address.into();
-    match cause.get_ref().and_then(|inner| inner.downcast_ref()) {
-        Some(rustls::Error::InvalidCertificate(
-            CertificateError::ApplicationVerificationFailure,
-        )) => ConnectionError::WrongIdentity { address },
-        Some(rustls::Error::AlertReceived(AlertDescription::AccessDenied)) => {
-            ConnectionError::Overloaded { address }
-        }
-        _ => ConnectionError::Handshake { address, cause },
-    }
-}
-
-fn build_status_error(status: StatusCode, body: &[u8]) -> ConnectionError {
-    let message = String::from_utf8_lossy(body).into_owned();
-    ConnectionError::Status { status: status.as_u16(), message }
-}
-
-/// Returns the body of a successful `response`, which has at most `max_bytes`.
-pub(crate) async fn read_response(
-    response: hyper::Response<hyper::body::Incoming>,
-    max_bytes: usize,
-) -> Result<Bytes, ConnectionError> {
-    let status = response.status();
-    if status.is_success() {
-        return read_body(response.into_body(), max_bytes).await;
-    }
-    Err(build_status_error(status, &read_body(response.into_body(), MAX_ERROR_BYTES).await?))
-}
-
-async fn read_body(
-    mut body: impl hyper::body::Body<Data = Bytes, Error = hyper::Error> + Unpin,
-    max_bytes: usize,
-) -> Result<Bytes, ConnectionError> {
-    let mut bytes = Vec::new();
-    // Frames are copied, since even a frame of one byte keeps a whole read buffer allocated.
-    while let Some(frame) = body.frame().await {
-        let data = frame?.into_data().unwrap_or_default();
-        if bytes.len() + data.len() > max_bytes {
-            return Err(ConnectionError::TooLarge { max_bytes });
-        }
-        bytes.extend_from_slice(&data);
-    }
-    Ok(bytes.into())
-}
-
-#[cfg(test)]
-mod tests {
-    use futures_util::{StreamExt, stream};
-    use http_body_util::StreamBody;
-    use hyper::body::Frame;
-
-    use super::*;
-
-    /// Each frame of a real connection keeps a read buffer of 8 KiB allocated.
-    #[tokio::test]
-    async fn body_retains_no_frame() {
-        let read_buffer = Arc::<[u8]>::from([7]);
-        let frames = stream::iter(0..100).map(|_| {
-            assert_eq!(Arc::strong_count(&read_buffer), 1, "an earlier frame is retained");
-            Ok(Frame::data(Bytes::from_owner(read_buffer.clone())))
-        });
-        assert_eq!(read_body(StreamBody::new(frames), 100).await.unwrap(), vec![7; 100]);
-    }
 }

@@ -16,4 +16,5 @@ pub mod shutdown;
 pub mod source;
 pub mod stamp;
 pub mod threads;
-pub mod tls;
+
+pub use qmix_http::tls;

@@ -1,7 +1,8 @@
 //! The rules of a source, which `docs/protocol.md` specifies, as state machines without I/O.
 //!
 //! A *driver* supplies the time, a random generator, connections, storage and threads. `qmix-client`
-//! has the driver for Tokio. There are two state machines, each with the methods `handle_event`,
+//! has the driver for Tokio, and `qmix-web` the one for browsers.
+//! There are two state machines, each with the methods `handle_event`,
 //! `poll_action` and `poll_timeout`:
 //!
 //! | Type | Lifetime |
@@ -54,6 +55,7 @@ pub use stamp::{CHALLENGE_PATH, Challenge, DEFAULT_HASH_COUNT};
 pub use submission::{
     ContentKind, EntryState, Packet, ProxyRequirement, Saved, Submission, find_max_number,
 };
+pub use task::executor::Executor;
 pub use task::operation::{
     Completion, ConnectionId, EntryMarkers, EntryRole, HealthList, Operation, Responder,
     TransportError, TransportErrorKind,

@@ -3,7 +3,7 @@
 // These macros panic on a full or closed stream.
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
-mod api;
+mod backend;
 mod replies;
 mod send;
 pub mod serve;

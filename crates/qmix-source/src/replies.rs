@@ -9,12 +9,12 @@ use qmix_client::files::read_text;
 use qmix_client::replies::ReplyFeed;
 use qmix_client::source::Passphrase;
 use qmix_crypto::Digest;
+use qmix_source_api::Reply;
 use qmix_ui::console::write_output;
 use qmix_ui::errln;
 use qmix_ui::exit::{ExitStatus, WithExitStatus};
 use qmix_ui::passphrase::prompt_passphrase;
 use qmix_ui::text::decode_text;
-use serde::Serialize;
 
 use crate::{ConfigArgument, open_source};
 
@@ -30,15 +30,6 @@ pub struct RepliesArguments {
     /// Print one JSON object per reply, with mailbox, text, age_seconds and is_signer_current
     #[arg(long)]
     json: bool,
-}
-
-#[derive(Serialize)]
-pub struct Reply {
-    mailbox: String,
-    /// With control characters and direction marks escaped.
-    text: String,
-    age_seconds: u64,
-    is_signer_current: bool,
 }
 
 impl RepliesArguments {
@@ -58,7 +49,7 @@ impl RepliesArguments {
         for reply in &replies {
             match self.json {
                 true => writeln!(output, "{}", serde_json::to_string(reply)?)?,
-                false => reply.write_text(&mut output)?,
+                false => write_reply(reply, &mut output)?,
             }
         }
         write_output(&output)?;
@@ -72,20 +63,15 @@ impl RepliesArguments {
     }
 }
 
-impl Reply {
-    fn write_text(&self, output: &mut String) -> std::fmt::Result {
-        let age = humantime::format_duration(Duration::from_mins(self.age_seconds.div_ceil(60)));
-        writeln!(output, "Reply from {}, {age} ago", self.mailbox)?;
-        if !self.is_signer_current {
-            writeln!(
-                output,
-                "Warning: its key is no longer in use; a thief may have signed this."
-            )?;
-        }
-        // The prefix keeps a reply from imitating the header of another.
-        self.text.lines().try_for_each(|line| writeln!(output, "  | {line}"))?;
-        writeln!(output)
+fn write_reply(reply: &Reply, output: &mut String) -> std::fmt::Result {
+    let age = humantime::format_duration(Duration::from_mins(reply.age_seconds.div_ceil(60)));
+    writeln!(output, "Reply from {}, {age} ago", reply.mailbox)?;
+    if !reply.is_signer_current {
+        writeln!(output, "Warning: its key is no longer in use; a thief may have signed this.")?;
     }
+    // The prefix keeps a reply from imitating the header of another.
+    reply.text.lines().try_for_each(|line| writeln!(output, "  | {line}"))?;
+    writeln!(output)
 }
 
 /// Searches the files that `feed` has, on threads that neither send packets nor download.

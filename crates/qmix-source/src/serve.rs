@@ -4,6 +4,12 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Router;
+use axum::extract::Request;
+use axum::http::StatusCode;
+use axum::middleware::{Next, from_fn};
+use axum::response::Response;
+use axum::routing::post;
 use qmix_client::config::ClientConfig;
 use qmix_client::directory::LoadError;
 use qmix_client::replies::ReplyFeed;
@@ -13,9 +19,9 @@ use qmix_ui::arguments::parse_seconds;
 use qmix_ui::errln;
 use qmix_ui::exit::{ExitStatus, WithExitStatus};
 use qmix_ui::web::{Page, PageArguments, PageServer};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
-use crate::api::{PageState, ServerState, build_router};
+use crate::backend::ProgramBackend;
 use crate::{ClientArguments, open_source};
 
 /// The file in the outbox with the addresses of the page without a proxy.
@@ -41,6 +47,14 @@ const PAGE: Page = Page {
         ("/tips.js", include_str!("page/tips.js")),
     ],
 };
+
+type PageState = qmix_source_api::PageState<ProgramBackend>;
+
+struct ServerState {
+    /// Until the directory is loaded, the error is the text that the page shows.
+    page: watch::Sender<Result<Arc<PageState>, String>>,
+    quit_request: Notify,
+}
 
 #[derive(Debug, clap::Args)]
 pub struct ServeArguments {
@@ -127,14 +141,12 @@ impl ServeArguments {
             None => CoverMode::Directory,
         };
         let scheduler = Scheduler::open(source.clone(), outbox.clone(), cover_mode).await;
-        Ok(PageState {
+        Ok(PageState::new(ProgramBackend {
             scheduler: scheduler.with_exit_status(ExitStatus::BadInput)?,
             reply_feed: ReplyFeed::start(&source, config),
             source,
             keeps_text: outbox.keeps_text(),
-            run_id: rand::random(),
-            new_passphrases: Default::default(),
-        })
+        }))
     }
 }
 
@@ -145,6 +157,22 @@ fn describe_load_error(error: &LoadError, config: &ClientConfig) -> String {
          connection{proxy_advice}. The program keeps trying, and this page continues by itself.\n\n\
          Technical details: {error}"
     )
+}
+
+fn build_router(state: Arc<ServerState>) -> Router {
+    let page = state.page.subscribe();
+    let quit_program = async move || {
+        state.quit_request.notify_one();
+        StatusCode::NO_CONTENT
+    };
+    qmix_source_api::build_router(Arc::new(move || page.borrow().clone()))
+        .route("/api/quit", post(quit_program))
+        .layer(from_fn(run_in_task))
+}
+
+/// A separate task finishes a write even if the tab is closed meanwhile.
+async fn run_in_task(request: Request, next: Next) -> Response {
+    tokio::spawn(next.run(request)).await.expect("the task does not panic")
 }
 
 /// Serves the page, also while `open_state` runs, until a signal or the page stops the program.
@@ -170,8 +198,8 @@ async fn serve_page(
     };
     drop(state.page.send_replace(Ok(page_state.clone())));
     let mut server_result = Ok(());
-    page_state.scheduler.run(async { server_result = serve_until_shutdown.await }).await;
-    let tips = page_state.scheduler.get_status().tips;
+    page_state.backend.scheduler.run(async { server_result = serve_until_shutdown.await }).await;
+    let tips = page_state.backend.scheduler.get_status().tips;
     let unsaved_count = tips.iter().filter(|tip| tip.state != TipState::Saved).count();
     if unsaved_count > 0 {
         errln!("tips without a receipt: {unsaved_count}; run this command again to continue");

@@ -178,6 +178,10 @@ impl Source {
         self
     }
 
+    pub fn get_core(&self) -> &SourceCore {
+        &self.core
+    }
+
     pub fn get_directory(&self) -> Arc<Directory> {
         self.core.get_directory()
     }

@@ -139,7 +139,8 @@ impl Scheduler {
         self.enqueue_entry(tip, rand::random()).await
     }
 
-    async fn enqueue_entry(&self, tip: Tip, name: EntryName) -> Result<TipId, SendError> {
+    /// Like [`Self::enqueue_text_as`], for a result of [`qmix_source_core::SourceCore::create_long_tip`].
+    pub async fn enqueue_entry(&self, tip: Tip, name: EntryName) -> Result<TipId, SendError> {
         let _guard = self.intake_lock.lock().await;
         let (now, network) = (self.source.driver.get_time(), self.source.get_directory().network);
         if let Some(id) = self.lock_core().find_listed_tip(now, &tip, name)? {

@@ -22,7 +22,11 @@ pub struct Thread {
 impl Thread {
     /// Computes a memory-hard hash, so a driver must not call it on a thread that handles events.
     pub fn derive(passphrase: &Passphrase, network: Digest, is_follow_up: bool) -> Self {
-        let seed = passphrase.derive_seed(network);
+        Self::from_seed(passphrase.derive_seed(network), is_follow_up)
+    }
+
+    /// Like [`Self::derive`], for the result of [`Passphrase::derive_seed`].
+    pub fn from_seed(seed: ReplySeed, is_follow_up: bool) -> Self {
         Self { id: seed.derive_key(&MailboxPublicKey([0; 32])), seed: seed.into(), is_follow_up }
     }
 

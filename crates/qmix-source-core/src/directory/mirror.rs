@@ -60,12 +60,23 @@ pub(crate) struct Mirror {
     padded_version: AtomicU64,
 }
 
+fn select_window(has_proxy: bool) -> Duration {
+    if has_proxy { PROXIED_WINDOW } else { DIRECT_WINDOW }
+}
+
 impl SourceCore {
+    /// Like [`Self::open`] with a cached `directory` and a remote mirror, but returns at once. Run
+    /// [`Self::start_directory_refresh`] before the first packet.
+    pub fn from_cache(directory: Arc<Directory>, has_proxy: bool) -> Self {
+        let (window, padded_version) = (Some(select_window(has_proxy)), directory.version.into());
+        let mirror = Mirror { window, padded_version, ..Mirror::default() };
+        Self::from_parts(directory.clone(), Some(directory), mirror, has_proxy)
+    }
+
     /// Loads the directory. With a cached copy, this takes a time that the mirror does not choose.
     pub fn open(rng: BoxedRng, options: OpenOptions) -> Task<Result<Self, OpenError>> {
         let OpenOptions { has_proxy, is_mirror_remote, cached_directory, late_timeout } = options;
-        let window = if has_proxy { PROXIED_WINDOW } else { DIRECT_WINDOW };
-        let window = is_mirror_remote.then_some(window);
+        let window = is_mirror_remote.then_some(select_window(has_proxy));
         Task::new(rng, async move |io| {
             let directory = match (window, &cached_directory) {
                 (None, _) => io.execute(Operation::LoadDirectory).await.map_err(OpenError::Load)?,

@@ -5,6 +5,7 @@
 //! runtime. See `journal/source-core.md`.
 
 pub mod connection;
+pub mod executor;
 pub mod io;
 pub mod operation;
 pub mod request;

@@ -4,19 +4,14 @@ mod build_queue;
 mod mirror;
 mod operations;
 
-use std::collections::BTreeMap;
-use std::future::{pending, poll_fn};
+use std::future::pending;
 use std::net::IpAddr;
-use std::pin::pin;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::task::{Context, Poll};
 use std::time::UNIX_EPOCH;
 
-use futures_util::FutureExt;
-use futures_util::future::OptionFuture;
 use qmix_protocol::Time;
-use qmix_source_core::{Action, BoxedRng, Event, Now, OperationId, Saved, Task};
+use qmix_source_core::{BoxedRng, Now, Saved, Task};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 use tokio::time::{Instant, sleep_until};
@@ -88,55 +83,19 @@ impl Driver {
         self.run_task(task, None, pending()).await
     }
 
-    /// `entry` is the task's main entry. The task gets [`Event::Stop`] when `stop` completes.
+    /// `entry` is the task's main entry. The task gets [`qmix_source_core::Event::Stop`] when `stop` completes.
     pub async fn run_task<T>(
         &self,
-        mut task: Task<T>,
+        task: Task<T>,
         entry: Option<&OutboxEntry>,
         stop: impl Future<Output = ()>,
     ) -> T {
-        let resources = Resources::new(self, entry);
-        let mut operations = BTreeMap::new();
-        let direct_entry = entry.filter(|_| self.proxy.is_none());
-        let proxy_marker = OptionFuture::from(direct_entry.map(OutboxEntry::wait_for_proxy_marker));
-        // A fused future stays pending after it has completed.
-        let (mut proxy_marker, mut stop) = (pin!(proxy_marker.fuse()), pin!(stop.fuse()));
-        loop {
-            let timeout = task.poll_timeout();
-            let event = tokio::select! {
-                biased;
-                Some(()) = &mut proxy_marker => Event::ProxyRequired,
-                event = poll_fn(|context| poll_event(&mut task, &mut operations, context)) => event,
-                () = self.sleep_until(timeout) => Event::Timeout,
-                () = &mut stop => Event::Stop,
-            };
-            task.handle_event(read_clocks(self.get_time()), event);
-            while let Some(action) = task.poll_action() {
-                match action {
-                    Action::Start(id, operation) => {
-                        operations.insert(id, Box::pin(resources.execute(operation)));
-                    }
-                    Action::Cancel(id) => drop(operations.remove(&id)),
-                    Action::Close(connection) => resources.close_connection(connection),
-                    Action::Finish(output) => return output,
-                }
+        let proxy_required = async {
+            match entry.filter(|_| self.proxy.is_none()) {
+                Some(entry) => entry.wait_for_proxy_marker().await,
+                None => pending().await,
             }
-        }
+        };
+        task.run(&Resources::new(self, entry), proxy_required, stop).await
     }
-}
-
-/// Polls the operations in the order of their start, so that members get the handshakes in the order
-/// that the task has drawn. A task runs only a few at a time.
-fn poll_event<T>(
-    task: &mut Task<T>,
-    operations: &mut BTreeMap<OperationId, impl Future<Output = Event> + Unpin>,
-    context: &mut Context,
-) -> Poll<Event> {
-    for (&id, operation) in operations.iter_mut() {
-        if let Poll::Ready(event) = operation.poll_unpin(context) {
-            operations.remove(&id);
-            return Poll::Ready(event);
-        }
-    }
-    task.poll_wakeup(context).map(|()| Event::Timeout)
 }

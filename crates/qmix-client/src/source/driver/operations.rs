@@ -5,29 +5,19 @@ use std::sync::Mutex;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
+use qmix_protocol::Time;
 use qmix_protocol::directory::RelayDescriptor;
 use qmix_source_core::{
-    ConnectionId, EntryRole, Event, HealthList, MemberRequest, Operation, TransportError,
-    TransportErrorKind,
+    ConnectionId, EntryRole, Event, Executor, HealthList, MemberRequest, Now, Operation,
+    TransportError,
 };
 use tokio::net::TcpStream;
 
-use super::{Driver, lock_value};
-use crate::connection::{ConnectOptions, Connection, ConnectionError, connect_socket};
+use super::{Driver, lock_value, read_clocks};
+use crate::connection::{ConnectOptions, Connection, connect_socket};
 use crate::files::FileError;
 use crate::source::outbox_entry::OutboxEntry;
 use crate::threads::run_blocking;
-
-impl From<ConnectionError> for TransportError {
-    fn from(error: ConnectionError) -> Self {
-        let kind = match error {
-            ConnectionError::Overloaded { .. } => TransportErrorKind::Overloaded,
-            ConnectionError::Status { status: 404, .. } => TransportErrorKind::NotFound,
-            _ => TransportErrorKind::Other,
-        };
-        Self { kind, message: error.to_string() }
-    }
-}
 
 /// What one task has open. An operation takes its connection out, so cancelling it closes that.
 pub(super) struct Resources<'a> {
@@ -43,13 +33,23 @@ impl<'a> Resources<'a> {
         let (sockets, connections, cover_entry) = Default::default();
         Self { driver, sockets, connections, main_entry, cover_entry }
     }
+}
 
-    pub fn close_connection(&self, id: ConnectionId) {
+impl Executor for Resources<'_> {
+    fn get_now(&self) -> Now {
+        read_clocks(self.driver.get_time())
+    }
+
+    async fn sleep_until(&self, timeout: Option<Time>) {
+        self.driver.sleep_until(timeout).await;
+    }
+
+    fn close_connection(&self, id: ConnectionId) {
         lock_value(&self.sockets).remove(&id);
         lock_value(&self.connections).remove(&id);
     }
 
-    pub async fn execute(&self, operation: Operation) -> Event {
+    async fn execute(&self, operation: Operation) -> Event {
         let (driver, loader) = (self.driver, &self.driver.mirror.loader);
         match operation {
             Operation::Connect { connection, relay, responder } => {
@@ -99,7 +99,9 @@ impl<'a> Resources<'a> {
             Operation::Compute(function) => run_blocking(function).await,
         }
     }
+}
 
+impl Resources<'_> {
     async fn connect(
         &self,
         id: ConnectionId,

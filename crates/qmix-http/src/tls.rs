@@ -7,7 +7,12 @@ use std::sync::{Arc, LazyLock};
 
 use rustls::client::Resumption;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::crypto::CryptoProvider;
+#[cfg(not(target_arch = "wasm32"))]
+use rustls::crypto::aws_lc_rs as backend;
+// AWS-LC does not build for WebAssembly.
+#[cfg(target_arch = "wasm32")]
+use rustls::crypto::ring as backend;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::{ClientHello, ParsedCertificate};
 use rustls::{
@@ -25,11 +30,11 @@ const ED25519_KEY_INFO_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x0
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     Arc::new(CryptoProvider {
         cipher_suites: vec![
-            aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256,
-            aws_lc_rs::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+            backend::cipher_suite::TLS13_AES_128_GCM_SHA256,
+            backend::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
         ],
-        kx_groups: vec![aws_lc_rs::kx_group::X25519],
-        ..aws_lc_rs::default_provider()
+        kx_groups: vec![backend::kx_group::X25519],
+        ..backend::default_provider()
     })
 });
 
@@ -68,7 +73,7 @@ pub fn build_client_config(signing_key: [u8; 32]) -> ClientConfig {
 }
 
 /// Like [`build_client_config`], but accepts any relay if `signing_key` is `None`.
-pub(crate) fn build_relay_config(signing_key: Option<[u8; 32]>) -> ClientConfig {
+pub fn build_relay_config(signing_key: Option<[u8; 32]>) -> ClientConfig {
     let mut config = ClientConfig::builder_with_provider(get_provider())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider has TLS 1.3 cipher suites")

@@ -1,40 +1,39 @@
-//! The requests of the source's page.
+//! The requests of the source's page. The local program serves this router over HTTP, and a browser
+//! calls it in WebAssembly. A caller must run each request to its end, even if the tab is closed.
+
+mod backend;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use axum::extract::{FromRequestParts, Path, Query, State};
+use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
 use futures_util::future::OptionFuture;
-use qmix_client::replies::ReplyFeed;
-use qmix_client::source::{
-    InputError, Passphrase, Scheduler, SendError, Source, Thread, TipIdentifiers, TipStatus,
-};
 use qmix_crypto::TipId;
 use qmix_protocol::directory::{Mailbox, MailboxState};
 use qmix_protocol::replies::RETENTION_PERIOD;
-use qmix_ui::web::ApiResult;
+use qmix_source_core::{DriverError, InputError, Passphrase, SendError, TipIdentifiers, TipStatus};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::sync::{Notify, watch};
 
-use crate::replies::open_replies;
+pub use backend::{Backend, FeedSummary, Reply};
 
-pub struct PageState {
-    pub source: Source,
-    pub scheduler: Scheduler,
-    pub reply_feed: ReplyFeed,
-    pub keeps_text: bool,
-    /// Tells the page that the program has restarted.
-    pub run_id: u32,
-    /// The passphrases of new tips, until their user has written them down. They survive a reload.
-    pub new_passphrases: Mutex<Vec<NewPassphrase>>,
+/// A response, or a status with a message.
+type ApiResult<T> = Result<T, (StatusCode, String)>;
+
+pub struct PageState<B> {
+    pub backend: B,
+    /// Tells the page that the backend has restarted.
+    run_id: u32,
+    /// The passphrases of new tips, until their user has written them down. They survive a reload
+    /// if the backend does.
+    new_passphrases: Mutex<Vec<NewPassphrase>>,
 }
 
-pub struct NewPassphrase {
+struct NewPassphrase {
     /// In hexadecimal. Unlike the identifier in a tip's status, it is the same in every run.
     entry_name: String,
     mailbox: String,
@@ -42,7 +41,11 @@ pub struct NewPassphrase {
     passphrase: Option<Passphrase>,
 }
 
-impl PageState {
+impl<B: Backend> PageState<B> {
+    pub fn new(backend: B) -> Self {
+        Self { backend, run_id: rand::random(), new_passphrases: Mutex::default() }
+    }
+
     fn lock_passphrases(&self) -> MutexGuard<'_, Vec<NewPassphrase>> {
         self.new_passphrases.lock().expect("no code panics under the lock")
     }
@@ -61,34 +64,26 @@ impl PageState {
 
     /// Returns an empty name if no listed tip passes `predicate`.
     fn find_entry_name(&self, predicate: impl Fn(&TipStatus) -> bool) -> String {
-        let tip = self.scheduler.get_status().tips.into_iter().find(predicate);
+        let tip = self.backend.get_status().tips.into_iter().find(predicate);
         tip.map(|tip| hex::encode(tip.entry_name)).unwrap_or_default()
     }
 }
 
-pub struct ServerState {
-    /// Until the directory is loaded, the error is the text that the page shows.
-    pub page: watch::Sender<Result<Arc<PageState>, String>>,
-    pub quit_request: Notify,
-}
+/// Returns the page's state or, until the directory is loaded, the text that the page shows.
+pub type StateGetter<B> = Arc<dyn Fn() -> Result<Arc<PageState<B>>, String> + Send + Sync>;
 
 /// Rejects a request with status 503 until the directory is loaded.
-struct Loaded(Arc<PageState>);
+struct Loaded<B>(Arc<PageState<B>>);
 
-impl FromRequestParts<Arc<ServerState>> for Loaded {
+impl<B: Backend> FromRequestParts<StateGetter<B>> for Loaded<B> {
     type Rejection = (StatusCode, String);
 
-    async fn from_request_parts(_: &mut Parts, state: &Arc<ServerState>) -> ApiResult<Self> {
-        state
-            .page
-            .borrow()
-            .clone()
-            .map(Self)
-            .map_err(|text| (StatusCode::SERVICE_UNAVAILABLE, text))
+    async fn from_request_parts(_: &mut Parts, get_state: &StateGetter<B>) -> ApiResult<Self> {
+        get_state().map(Self).map_err(|text| (StatusCode::SERVICE_UNAVAILABLE, text))
     }
 }
 
-pub fn build_router(state: Arc<ServerState>) -> Router {
+pub fn build_router<B: Backend>(get_state: StateGetter<B>) -> Router {
     Router::new()
         .route("/api/mailboxes", get(list_mailboxes))
         .route("/api/tips", get(get_status).post(enqueue_tip))
@@ -97,29 +92,33 @@ pub fn build_router(state: Arc<ServerState>) -> Router {
         .route("/api/passphrases", post(generate_passphrase))
         .route("/api/passphrases/{entry_name}", delete(forget_passphrase).put(restore_passphrase))
         .route("/api/replies", post(find_replies))
-        .route("/api/quit", post(quit_program))
-        .with_state(state)
+        .with_state(get_state)
+}
+
+fn convert_backend_error(error: DriverError) -> (StatusCode, String) {
+    (StatusCode::INTERNAL_SERVER_ERROR, error.to_string())
 }
 
 /// Returns each open mailbox with its limits in bytes without and with a passphrase. The second is
 /// null if it cannot reply. The page filters the whole list itself, so typing causes no request.
-async fn list_mailboxes(Loaded(state): Loaded) -> Json<Value> {
-    let directory = state.source.get_directory();
+async fn list_mailboxes(Loaded(state): Loaded<impl Backend>) -> Json<Value> {
+    let (source, keeps_text) = (state.backend.get_source(), state.backend.keeps_text());
+    let directory = source.get_directory();
     let mailboxes =
         directory.mailboxes.iter().filter(|mailbox| mailbox.state == MailboxState::Open);
     let describe_mailbox = |mailbox: &Mailbox| {
-        let get_limit = |has_thread| state.scheduler.get_text_limit(mailbox, has_thread).ok();
+        let get_limit = |has_thread| source.get_text_limit(mailbox, has_thread, keeps_text).ok();
         json!([mailbox.name, get_limit(false), get_limit(true)])
     };
     Json(mailboxes.map(describe_mailbox).collect())
 }
 
-async fn get_status(Loaded(state): Loaded) -> Json<Value> {
-    let mut status = json!(state.scheduler.get_status());
-    status["directory_version"] = state.source.get_directory().version.into();
-    status["clock_error_minutes"] = state.source.get_clock_error_minutes().into();
-    status["proxy"] = state.source.get_proxy().into();
-    status["keeps_text"] = state.keeps_text.into();
+async fn get_status(Loaded(state): Loaded<impl Backend>) -> Json<Value> {
+    let mut status = json!(state.backend.get_status());
+    status["directory_version"] = state.backend.get_source().get_directory().version.into();
+    status["clock_error_minutes"] = state.backend.get_source().get_clock_error_minutes().into();
+    status["proxy"] = state.backend.get_proxy().into();
+    status["keeps_text"] = state.backend.keeps_text().into();
     status["reply_feed"] = describe_feed(&state);
     status["run_id"] = state.run_id.into();
     status["new_passphrases"] = (state.lock_passphrases().iter())
@@ -147,32 +146,31 @@ struct ThreadRequest {
 }
 
 async fn enqueue_tip(
-    Loaded(state): Loaded,
+    Loaded(state): Loaded<impl Backend>,
     Json(NewTip { mailbox, text, thread, identifiers }): Json<NewTip>,
 ) -> ApiResult<Response> {
     let passphrase =
         thread.as_ref().map(|thread| parse_passphrase(&thread.passphrase)).transpose()?;
     let is_new_thread = thread.as_ref().is_some_and(|thread| !thread.is_follow_up);
     let new_passphrase = passphrase.clone().filter(|_| is_new_thread);
-    let network = state.source.get_directory().network;
+    let (backend, TipIdentifiers { tip_id, entry_name }) = (&state.backend, identifiers);
     let thread = OptionFuture::from(
-        (passphrase.zip(thread))
-            .map(|(passphrase, thread)| Thread::derive(passphrase, network, thread.is_follow_up)),
+        passphrase.map(|passphrase| backend.derive_thread(passphrase, !is_new_thread)),
     );
-    // A separate task finishes the write even if the tab is closed meanwhile.
-    let task_state = state.clone();
-    let enqueue = async move {
-        let (state, thread) = (task_state, thread.await);
-        let id =
-            state.scheduler.enqueue_text_as(identifiers, mailbox.clone(), text, thread).await?;
-        let entry_name = state.find_entry_name(|tip| tip.id == id);
-        if let Some(passphrase) = new_passphrase {
-            state.add_passphrase(entry_name.clone(), mailbox, passphrase);
-        }
-        Ok(json!({ "tip_id": id, "entry_name": entry_name }))
+    let thread = thread.await.transpose().map_err(convert_backend_error)?;
+    let enqueue = async {
+        let (source, keeps_text) = (backend.get_source(), backend.keeps_text());
+        let tip = source.create_long_tip(tip_id, mailbox.clone(), text, thread, keeps_text)?;
+        backend.enqueue_tip(tip, entry_name).await
     };
-    match tokio::spawn(enqueue).await.expect("the task does not panic") {
-        Ok(response) => Ok(Json(response).into_response()),
+    match enqueue.await {
+        Ok(id) => {
+            let entry_name = state.find_entry_name(|tip| tip.id == id);
+            if let Some(passphrase) = new_passphrase {
+                state.add_passphrase(entry_name.clone(), mailbox, passphrase);
+            }
+            Ok(Json(json!({ "tip_id": id, "entry_name": entry_name })).into_response())
+        }
         Err(SendError::Input(
             error @ (InputError::RepeatedTip { number } | InputError::SavedTip { number }),
         )) => {
@@ -197,14 +195,14 @@ struct SeenProgress {
 }
 
 async fn cancel_tip(
-    Loaded(state): Loaded,
+    Loaded(state): Loaded<impl Backend>,
     Path(id): Path<TipId>,
     Query(SeenProgress { saved_part_count }): Query<SeenProgress>,
 ) -> ApiResult<StatusCode> {
-    let tips = state.scheduler.get_status().tips;
+    let tips = state.backend.get_status().tips;
     let entry_name = state.find_entry_name(|tip| tip.id == id);
     let has_left = saved_part_count > 0 || tips.iter().any(|tip| tip.id == id && tip.has_packet);
-    match state.scheduler.cancel_remaining_parts(id, saved_part_count).await {
+    match state.backend.discard_tip(id, saved_part_count).await {
         Ok(true) => {
             let mut passphrases = state.lock_passphrases();
             let is_void = |item: &&mut NewPassphrase| item.entry_name == entry_name && !has_left;
@@ -215,11 +213,14 @@ async fn cancel_tip(
             let text = "the tip, or another part of it, has left meanwhile";
             Err((StatusCode::CONFLICT, text.into()))
         }
-        Err(error) => Err((StatusCode::INTERNAL_SERVER_ERROR, error.to_string())),
+        Err(error) => Err(convert_backend_error(error)),
     }
 }
 
-async fn forget_passphrase(Loaded(state): Loaded, Path(entry_name): Path<String>) -> StatusCode {
+async fn forget_passphrase(
+    Loaded(state): Loaded<impl Backend>,
+    Path(entry_name): Path<String>,
+) -> StatusCode {
     state.lock_passphrases().retain(|item| item.entry_name != entry_name);
     StatusCode::NO_CONTENT
 }
@@ -232,7 +233,7 @@ struct ShownPassphrase {
 
 /// Takes back the passphrase that a tab shows from an earlier run, so that it survives a reload.
 async fn restore_passphrase(
-    Loaded(state): Loaded,
+    Loaded(state): Loaded<impl Backend>,
     Path(entry_name): Path<String>,
     Json(ShownPassphrase { words, mailbox }): Json<ShownPassphrase>,
 ) -> ApiResult<StatusCode> {
@@ -241,18 +242,18 @@ async fn restore_passphrase(
 }
 
 async fn confirm_tip(
-    Loaded(state): Loaded,
+    Loaded(state): Loaded<impl Backend>,
     Path(id): Path<TipId>,
     Json(excluded_names): Json<Vec<String>>,
 ) -> ApiResult<StatusCode> {
-    report_change(state.scheduler.confirm_tip(id, &excluded_names))
+    report_change(state.backend.confirm_tip(id, &excluded_names))
 }
 
 async fn accept_tracing_risk(
-    Loaded(state): Loaded,
+    Loaded(state): Loaded<impl Backend>,
     Path(id): Path<TipId>,
 ) -> ApiResult<StatusCode> {
-    report_change(state.scheduler.accept_tracing_risk(id))
+    report_change(state.backend.accept_tracing_risk(id))
 }
 
 fn report_change(is_changed: bool) -> ApiResult<StatusCode> {
@@ -275,31 +276,19 @@ struct ReplyQuery {
 }
 
 async fn find_replies(
-    Loaded(state): Loaded,
+    Loaded(state): Loaded<impl Backend>,
     Json(query): Json<ReplyQuery>,
 ) -> ApiResult<Json<Value>> {
-    let (passphrase, network) =
-        (parse_passphrase(&query.passphrase)?, state.source.get_directory().network);
+    let passphrase = parse_passphrase(&query.passphrase)?;
     // A status from after the search could call it complete because of files that it did not see.
     let feed = describe_feed(&state);
-    let replies = open_replies(state.reply_feed.clone(), passphrase, network).await;
+    let replies = state.backend.find_replies(passphrase).await.map_err(convert_backend_error)?;
     Ok(Json(json!({ "feed": feed, "replies": replies })))
 }
 
-/// `round_seconds` is null if the network has no replies.
-fn describe_feed(state: &PageState) -> Value {
-    let status = state.reply_feed.get_status();
-    json!({
-        "run_id": state.run_id,
-        "round_count": status.round_count,
-        "is_complete": status.is_complete,
-        "is_stale": status.is_stale,
-        "round_seconds": status.round_interval.map(|interval| interval.as_secs()),
-        "retention_seconds": RETENTION_PERIOD.as_secs(),
-    })
-}
-
-async fn quit_program(State(state): State<Arc<ServerState>>) -> StatusCode {
-    state.quit_request.notify_one();
-    StatusCode::NO_CONTENT
+fn describe_feed(state: &PageState<impl Backend>) -> Value {
+    let mut feed = json!(state.backend.get_feed_status());
+    feed["run_id"] = state.run_id.into();
+    feed["retention_seconds"] = RETENTION_PERIOD.as_secs().into();
+    feed
 }

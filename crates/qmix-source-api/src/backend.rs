@@ -1,0 +1,75 @@
+//! What the page's requests need from the program or browser that runs the source.
+
+use qmix_crypto::TipId;
+use qmix_source_core::{
+    DriverError, EntryName, Passphrase, SchedulerStatus, SendError, SourceCore, Thread, Tip,
+};
+use serde::Serialize;
+
+/// A running [`qmix_source_core::SchedulerCore`] with its outbox, and the reader of replies.
+pub trait Backend: Send + Sync + 'static {
+    fn get_source(&self) -> &SourceCore;
+
+    /// Returns the address through which every packet leaves, if that hides the source's own.
+    fn get_proxy(&self) -> Option<&str>;
+
+    /// Returns whether the outbox stores sealed tips, and not only packets.
+    fn keeps_text(&self) -> bool;
+
+    fn get_status(&self) -> SchedulerStatus;
+
+    /// Calls [`Thread::derive`] without delaying any packet.
+    fn derive_thread(
+        &self,
+        passphrase: Passphrase,
+        is_follow_up: bool,
+    ) -> impl Future<Output = Result<Thread, DriverError>> + Send;
+
+    /// Stores `tip` durably and queues it. Returns its identifier, or that of the listed tip that
+    /// [`qmix_source_core::SchedulerCore::find_listed_tip`] finds.
+    fn enqueue_tip(
+        &self,
+        tip: Tip,
+        entry_name: EntryName,
+    ) -> impl Future<Output = Result<TipId, SendError>> + Send;
+
+    /// Calls [`qmix_source_core::SchedulerCore::discard_tip`], and removes the entry.
+    fn discard_tip(
+        &self,
+        id: TipId,
+        saved_part_count: usize,
+    ) -> impl Future<Output = Result<bool, DriverError>> + Send;
+
+    /// See [`qmix_source_core::SchedulerCore::confirm_tip`].
+    fn confirm_tip(&self, id: TipId, excluded_names: &[String]) -> bool;
+
+    /// See [`qmix_source_core::SchedulerCore::accept_tracing_risk`].
+    fn accept_tracing_risk(&self, id: TipId) -> bool;
+
+    fn get_feed_status(&self) -> FeedSummary;
+
+    /// Searches the replies for `passphrase` without delaying any packet.
+    fn find_replies(
+        &self,
+        passphrase: Passphrase,
+    ) -> impl Future<Output = Result<Vec<Reply>, DriverError>> + Send;
+}
+
+/// The progress of the download of replies.
+#[derive(Serialize)]
+pub struct FeedSummary {
+    pub round_count: u64,
+    pub is_complete: bool,
+    pub is_stale: bool,
+    /// `None` if the network has no replies.
+    pub round_seconds: Option<u64>,
+}
+
+#[derive(Serialize)]
+pub struct Reply {
+    pub mailbox: String,
+    /// With control characters and direction marks escaped.
+    pub text: String,
+    pub age_seconds: u64,
+    pub is_signer_current: bool,
+}
