@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::certificate::EpochKeysCertificate;
 use crate::committee::{Certificate, Committee, Statement, Verified};
 use crate::ids::{BatchNumber, CascadeId, Epoch, GroupIndex, MemberIndex, MemberSet};
+use crate::open_set::OpenSetView;
 use crate::packet_format::PacketFormat;
 
 /// A request that needs the entry member's state machine.
@@ -305,6 +306,20 @@ pub enum MissingData {
     Other,
 }
 
+/// One entry member's view of its cascade's load, in packets per second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdmissionLoad {
+    /// The rate for the stated bandwidths and the measured link delay.
+    pub nominal_rate: u32,
+    /// What any 2f+1 gateways admit now. It is below `nominal_rate` while a group is slow.
+    pub admitted_rate: u32,
+    /// The recent load of all lanes. No lane counts for more than the (f+1)-th busiest.
+    pub accepted_rate: u32,
+    /// This gateway's recent refusals because of an overload, times the number of gateways. Sources
+    /// retry, so it overstates the refused load.
+    pub refused_rate: u32,
+}
+
 /// A member's view of itself and its group.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct MemberStatus {
@@ -344,6 +359,9 @@ pub struct MemberStatus {
     pub seed_generation: u64,
     /// The reason for which the gateway refuses packets, in the entry group.
     pub refusal: Option<Refusal>,
+    /// Present in the entry group.
+    #[serde(default)]
+    pub load: Option<AdmissionLoad>,
     /// The gateway would take a packet with a stamp of the highest level, even if `refusal` is set.
     #[serde(skip)]
     pub is_accepting_stamps: bool,
@@ -367,6 +385,9 @@ pub struct MemberStatus {
     /// The keys of the whole cascade for each open epoch, in the entry group.
     #[serde(skip)]
     pub epoch_keys: std::collections::BTreeMap<Epoch, std::sync::Arc<EpochKeys>>,
+    /// Present in the entry group of a network with reserve cascades.
+    #[serde(skip)]
+    pub open_set: Option<OpenSetView>,
     pub alarms: Vec<String>,
 }
 

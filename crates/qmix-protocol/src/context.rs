@@ -16,6 +16,7 @@ use crate::driver::{Action, BlobReader, Event, Job, JobOutput, RecordKey, Table,
 pub use crate::encoding::encode;
 use crate::ids::{BatchNumber, GroupIndex, MemberIndex, MemberSet, Peer, Time};
 use crate::message::Message;
+use crate::open_set::OpenSetView;
 use crate::peel_timer::PeelTimer;
 
 /// Upper bound on the time between two polls of a member.
@@ -30,6 +31,8 @@ pub struct Context {
     pub now: Time,
     pub rng: ChaCha20Rng,
     pub actions: Vec<Action>,
+    /// Set in the entry group of a network with reserve cascades.
+    pub open_set: Option<OpenSetView>,
     pub(crate) peel_timer: PeelTimer,
     deadline: Time,
     stage_start_times: BTreeMap<BatchNumber, Time>,
@@ -47,6 +50,7 @@ impl Context {
             now,
             rng,
             actions: Vec::new(),
+            open_set: None,
             peel_timer: PeelTimer::default(),
             deadline,
             stage_start_times: BTreeMap::new(),

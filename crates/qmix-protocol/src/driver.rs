@@ -20,6 +20,7 @@ use crate::ids::{BatchNumber, Epoch, MemberIndex, Peer, Time};
 pub use crate::job::{BlobReader, Job, JobOutput, Work};
 use crate::message::Message;
 use crate::message::transfer::ObjectId;
+use crate::open_set::OpenSetView;
 
 /// What a driver runs: a member, or a wrapper around one.
 pub trait StateMachine: Send {
@@ -54,6 +55,8 @@ pub enum Input {
     JobFinished(JobOutput),
     /// A newer verified directory that still lists this cascade.
     Directory(Arc<Directory>),
+    /// What an entry member knows about the open set, or `None` without a reserve cascade.
+    OpenSet(Option<OpenSetView>),
     /// Whether free disk space is too low to admit packets.
     DiskLow(bool),
     /// Whether a disk operation has been running for so long that the member cannot do its work.

@@ -17,6 +17,7 @@ pub mod ids;
 pub mod ledger;
 pub mod link_share;
 pub mod mailbox;
+pub mod open_set;
 pub mod packet_format;
 pub mod peel_timer;
 mod peer_blocklist;

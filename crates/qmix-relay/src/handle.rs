@@ -11,6 +11,7 @@ use qmix_protocol::api::{
 };
 use qmix_protocol::context::MemberConfig;
 use qmix_protocol::directory::{Directory, RelayDescriptor};
+use qmix_protocol::open_set::{CertifiedOpenSet, ReportSource};
 use qmix_protocol::{CascadeId, MemberIndex, MemberSet};
 use tokio::sync::{oneshot, watch};
 
@@ -75,12 +76,29 @@ pub struct MemberHandle {
     pub(crate) scope: Scope,
     /// The latest verified timestamp of each member, in an entry group.
     pub(crate) timestamps: RwLock<EpochTimestamps>,
+    pub(crate) open_set: watch::Sender<Option<Arc<CertifiedOpenSet>>>,
+    /// Present in an entry group while the directory has a reserve cascade.
+    pub(crate) report_source: watch::Sender<Option<ReportSource>>,
 }
 
 impl MemberHandle {
     /// Returns a snapshot that is normally under 50 ms old.
     pub fn get_status(&self) -> Arc<MemberStatus> {
         self.status.borrow().clone()
+    }
+
+    /// Yields the newest set that this entry or exit member has, which may be obsolete. It is `None`
+    /// while the directory has no reserve cascade.
+    pub fn watch_open_set(&self) -> watch::Receiver<Option<Arc<CertifiedOpenSet>>> {
+        self.open_set.subscribe()
+    }
+
+    /// Returns whether more than f members of this group have no connection. A crash closes one seconds
+    /// before the member misses its heartbeats.
+    pub(crate) fn has_too_few_links(&self) -> bool {
+        let (committee, failures) = (&self.config.signer.committee, self.transport.list_failures());
+        let own_failures = failures.iter().filter(|failure| failure.peer.group == committee.group);
+        own_failures.count() > committee.fault_count()
     }
 
     /// Iterates over the other members of this group.

@@ -7,6 +7,7 @@
 //! | `relay` | The process: opens the ports and starts everything else |
 //! | `supervisor` | Starts and stops members as the directory changes |
 //! | `monitoring` | The routes for operators |
+//! | `open_set` | Exchanges loads and votes with the members of other cascades |
 //! | `https` | The HTTPS server, and the routes for sources |
 //! | `handle` | The access of routes to running members |
 //! | `gossip` | Spreads the directory |
@@ -36,6 +37,7 @@ mod input_queue;
 mod metrics;
 pub mod monitoring;
 mod net;
+mod open_set;
 mod relay;
 mod removed_entries;
 mod runtime;

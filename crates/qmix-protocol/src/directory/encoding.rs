@@ -11,8 +11,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::list_limits::{NamedValues, decode_authority_sets, decode_cascade_items};
 use super::{
-    AuthoritySet, Cascade, Directory, Mailbox, MailboxState, Parameters, RemovedCascade,
-    ReplyCascade,
+    AuthoritySet, Cascade, CascadeState, Directory, Mailbox, MailboxState, Parameters,
+    RemovedCascade, ReplyCascade,
 };
 use crate::encoding::encode;
 use crate::ids::CascadeId;
@@ -22,6 +22,36 @@ pub(super) const FORMAT_VERSION: u8 = 4;
 /// seal version of a closed key, which has no effect.
 const REPLACEMENT_FLAG: u8 = 0x80;
 const RESUMED_REPLIES_NAME: &str = "resumed_replies";
+/// The named value that turns a standby cascade into a reserve cascade.
+const RESERVE_NAME: &str = "reserve";
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum StoredState {
+    Active,
+    Standby,
+    Draining,
+}
+
+impl BorshSerialize for CascadeState {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::Active => StoredState::Active,
+            Self::Standby | Self::Reserve => StoredState::Standby,
+            Self::Draining => StoredState::Draining,
+        }
+        .serialize(writer)
+    }
+}
+
+impl BorshDeserialize for CascadeState {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(match StoredState::deserialize_reader(reader)? {
+            StoredState::Active => Self::Active,
+            StoredState::Standby => Self::Standby,
+            StoredState::Draining => Self::Draining,
+        })
+    }
+}
 
 /// The fields that format 3 appends.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -175,6 +205,9 @@ fn collect_stored_values(
         let order = values.remove("layer_order");
         values.extend(order.map(|order| (LATER_LAYER_ORDER_NAME.into(), order)));
     }
+    if cascade.state == CascadeState::Reserve {
+        values.insert(RESERVE_NAME.into(), 1);
+    }
     for (index, relay) in cascade.iter_members().enumerate() {
         values.extend(relay.bandwidth_mbit.map(|mbit| (format_bandwidth_name(index), mbit.get())));
     }
@@ -193,6 +226,10 @@ fn take_stored_values(cascade: &mut Cascade, values: &mut BTreeMap<String, u32>)
     }
     if let Some(order) = values.remove(LATER_LAYER_ORDER_NAME) {
         cascade.parameters.layer_order = order;
+    }
+    if cascade.state == CascadeState::Standby && values.get(RESERVE_NAME) == Some(&1) {
+        values.remove(RESERVE_NAME);
+        cascade.state = CascadeState::Reserve;
     }
     for (index, relay) in cascade.groups.iter_mut().flatten().enumerate() {
         relay.bandwidth_mbit =

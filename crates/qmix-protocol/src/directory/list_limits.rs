@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{AuthoritySet, RelayDescriptor};
 
-pub(super) const MAX_CASCADE_COUNT: usize = 1024;
+pub const MAX_CASCADE_COUNT: usize = 1024;
 pub(super) const MAX_GROUP_COUNT: usize = 8;
 /// Also bounds the signature checks that an unsigned file can cause.
 pub(super) const MAX_SUCCESSION_COUNT: usize = 100;

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use authorities::{Authorities, AuthorityKey, AuthoritySet};
 pub use error::DirectoryError;
+pub use list_limits::MAX_CASCADE_COUNT;
 pub use names::{compute_skeletons, fold_name};
 pub use parameters::Parameters;
 pub use replies::ReplyCascade;
@@ -88,9 +89,7 @@ pub struct EndedCascade {
     pub ended_version: u64,
 }
 
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum CascadeState {
     /// Sources choose it for new packets.
@@ -99,6 +98,16 @@ pub enum CascadeState {
     Standby,
     /// Sources choose it until it has closed its epoch. Then it only serves its buckets.
     Draining,
+    /// It takes packets while the [open set](crate::open_set) has it. Encoded as `Standby` with a named
+    /// value, so that clients of release 0.4 read it as that.
+    Reserve,
+}
+
+impl CascadeState {
+    /// Returns whether the cascade can take packets under this directory version.
+    pub fn is_in_use(self) -> bool {
+        matches!(self, Self::Active | Self::Reserve)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -154,6 +163,11 @@ impl Directory {
         self.get_cascade(id).is_some_and(|cascade| cascade.state == CascadeState::Active)
     }
 
+    /// Returns whether an [open set](crate::open_set) determines the cascades that take packets.
+    pub fn has_reserve_cascade(&self) -> bool {
+        self.cascades.iter().any(|cascade| cascade.state == CascadeState::Reserve)
+    }
+
     /// Returns the entry with the newest key of the mailbox called `name`.
     pub fn get_mailbox(&self, name: &str) -> Option<&Mailbox> {
         self.mailboxes.iter().rfind(|mailbox| mailbox.name == name)
@@ -175,13 +189,24 @@ impl Directory {
 impl Cascade {
     /// Builds the committee of every group. Keep the result: it caches verifications.
     pub fn build_committees(&self, network: Digest) -> Result<Vec<Arc<Committee>>, CryptoError> {
-        let build = |(group, members): (u8, &Vec<RelayDescriptor>)| {
-            let identities = members.iter().map(|member| member.identity.clone()).collect();
-            let mut committee = Committee::new(network, self.id, GroupIndex(group), identities)?;
-            committee.layout =
-                LayerLayout::with_order(committee.fault_count(), self.parameters.layer_order)?;
-            Ok(Arc::new(committee))
-        };
-        (0..).zip(&self.groups).map(build).collect()
+        let build = |group| self.build_committee(network, GroupIndex(group)).map(Arc::new);
+        (0..self.groups.len() as u8).map(build).collect()
+    }
+
+    pub fn build_entry_committee(&self, network: Digest) -> Result<Committee, CryptoError> {
+        self.build_committee(network, GroupIndex(0))
+    }
+
+    fn build_committee(
+        &self,
+        network: Digest,
+        group: GroupIndex,
+    ) -> Result<Committee, CryptoError> {
+        let members = self.groups[group.index()].iter();
+        let identities = members.map(|member| member.identity.clone()).collect();
+        let mut committee = Committee::new(network, self.id, group, identities)?;
+        committee.layout =
+            LayerLayout::with_order(committee.fault_count(), self.parameters.layer_order)?;
+        Ok(committee)
     }
 }

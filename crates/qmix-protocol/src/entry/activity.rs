@@ -9,6 +9,8 @@
 //! starts once f+1 members state that a newer version than its own has the cascade active, and repeats
 //! that statement, which shows its relay that it lacks a version.
 //!
+//! In a reserve cascade, the open set has the role of the directory's state, under the same version.
+//!
 //! A member is *in service* from an activation until no member with an older directory can reverse
 //! the deactivation. It acknowledges blocks only in service. It reports that it is drained only
 //! afterwards, and only while the epoch's keys name its own version, so that an activation needs a newer
@@ -33,6 +35,10 @@ const MAX_DRAIN_DELAY: Duration = Duration::from_secs(60);
 pub(super) struct Activity {
     /// The cascade's state in the member's directory.
     state: CascadeState,
+    /// Whether the last current open set had the cascade open. `None` before the first.
+    is_opened: Option<bool>,
+    /// Too few sources would draw the cascade, so it offers them no epoch.
+    pub is_hidden: bool,
     /// The version of that directory.
     pub version: u64,
     /// See [`crate::health::OwnState::activation_version`].
@@ -62,6 +68,8 @@ impl Activity {
         let (activation_version, active_version, earliest_drained_time) = Default::default();
         Self {
             state,
+            is_opened: None,
+            is_hidden: false,
             version,
             activation_version,
             active_version,
@@ -80,6 +88,7 @@ impl Activity {
     pub fn poll(&mut self, context: &mut Context, view: &View) {
         let version = context.config.directory.version;
         (self.state, self.version) = (get_cascade_state(context), version);
+        self.apply_open_set(context);
         let own_activation_version = if self.is_active() { version } else { 0 };
         // With this bound, two more versions end the effect of a false statement by over f members.
         let stated_version = view.activation_version.min(version.saturating_add(1));
@@ -113,6 +122,14 @@ impl Activity {
         }
     }
 
+    fn apply_open_set(&mut self, context: &Context) {
+        let (cascade, view) = (context.committee().cascade, context.open_set.as_ref());
+        let current_view = view.filter(|view| view.is_current);
+        self.is_opened = current_view.map(|view| view.set.is_open(cascade)).or(self.is_opened);
+        self.is_hidden =
+            view.map_or(self.state == CascadeState::Reserve, |view| !view.is_offered(self.state));
+    }
+
     /// Must follow each [`Self::poll`], so that the record is deleted before the member acknowledges a block.
     pub fn update_drained_batch(
         &mut self,
@@ -135,7 +152,18 @@ impl Activity {
     }
 
     pub fn is_active(&self) -> bool {
-        self.state == CascadeState::Active
+        match self.state {
+            CascadeState::Active => true,
+            // Without a current set, the member neither opens nor closes the cascade.
+            CascadeState::Reserve => self.is_opened.unwrap_or_else(|| {
+                (self.epoch > Epoch(0) || self.is_in_service()) && self.is_decided_active()
+            }),
+            CascadeState::Standby | CascadeState::Draining => false,
+        }
+    }
+
+    fn is_decided_active(&self) -> bool {
+        self.stage == EpochStage::Active || self.stage.is_successor_active()
     }
 
     /// Returns whether the member votes to take packets in the epoch of `keys`. With an older directory
@@ -144,14 +172,13 @@ impl Activity {
         if context.config.directory.version >= keys.get_min_directory_version() {
             self.is_active()
         } else {
-            !self.is_entering_standby()
-                && (self.stage == EpochStage::Active || self.stage.is_successor_active())
+            !self.is_entering_standby() && self.is_decided_active()
         }
     }
 
     /// Returns whether the cascade is new, and must end its first epoch before it can be activated.
     pub fn is_entering_standby(&self) -> bool {
-        self.state == CascadeState::Standby && !self.is_in_service() && self.epoch == Epoch(0)
+        !self.is_active() && !self.is_draining() && !self.is_in_service() && self.epoch == Epoch(0)
     }
 
     /// Returns whether the member lacks a version that activates the cascade, or the group takes packets
@@ -182,11 +209,15 @@ impl Activity {
         self.is_active() && !self.stage.is_active()
     }
 
+    fn is_closed_by_open_set(&self) -> bool {
+        self.state == CascadeState::Reserve && self.is_opened == Some(false)
+    }
+
     /// Returns whether a deactivation needs the end of the open epoch.
     pub fn is_deactivating(&self) -> bool {
         (!self.is_active() && self.active_version.is_some_and(|version| version < self.version))
             || self.is_entering_standby()
-            || (self.is_draining() && self.stage.is_active())
+            || (self.stage.is_active() && (self.is_draining() || self.is_closed_by_open_set()))
     }
 
     /// Returns whether the member acknowledges no further block, and each block that it has

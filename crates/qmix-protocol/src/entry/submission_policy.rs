@@ -28,16 +28,18 @@ impl SubmissionPolicy<'_> {
         if epoch < self.get_first_unsealed_epoch() {
             return Some(SubmitResponse::EpochClosed);
         }
-        let reason = self.find_refusal(now, view, epoch, Check::for_stamp(stamp_level))?;
+        let reason = self.find_refusal(now, view, epoch, Check::for_stamp(stamp_level), false)?;
         Some(SubmitResponse::Refused(build_refusal(reason)))
     }
 
+    /// `is_offer` is set for a source that has not built its packet yet.
     fn find_refusal(
         &self,
         now: Time,
         view: &View,
         epoch: Epoch,
         check: Check,
+        is_offer: bool,
     ) -> Option<RefusalReason> {
         // The next epoch's packets wait in the gateway's queue until its lanes open.
         let is_known = |phase| phase > Phase::Upcoming || self.batch_timer.is_epoch_closing();
@@ -63,7 +65,7 @@ impl SubmissionPolicy<'_> {
             || self.activity.is_entering_standby()
         {
             Some(RefusalReason::NotReady)
-        } else if !is_active {
+        } else if !is_active || (self.activity.is_hidden && is_offer) {
             // The reasons above tell the authority that a standby cascade cannot be activated yet.
             Some(RefusalReason::Inactive)
         } else if !self.admission.is_admitting(check) || lanes.is_gateway_stalled(now) {
@@ -94,9 +96,10 @@ impl SubmissionPolicy<'_> {
             && view.epoch_keys.contains_key(&next_epoch);
         let epoch = if is_next_advertised { next_epoch } else { self.get_first_unsealed_epoch() };
         status.submission_epoch = view.epoch_keys.contains_key(&epoch).then_some(epoch);
-        status.refusal = self.find_refusal(now, view, epoch, Check::HEALTH).map(build_refusal);
+        status.refusal =
+            self.find_refusal(now, view, epoch, Check::HEALTH, true).map(build_refusal);
         status.is_accepting_stamps =
-            self.find_refusal(now, view, epoch, Check::for_stamp(u8::MAX)).is_none();
+            self.find_refusal(now, view, epoch, Check::for_stamp(u8::MAX), true).is_none();
         status.epoch_keys = view.epoch_keys.clone();
     }
 }

@@ -86,6 +86,7 @@ impl StateMachine for Member {
         context.now = now;
         match (&mut self.phase, input) {
             (_, Input::Directory(directory)) => context.config.directory = directory,
+            (_, Input::OpenSet(view)) => context.open_set = view,
             (_, Input::Entropy(entropy)) => context.add_entropy(&entropy.0),
             (_, Input::DiskLow(is_disk_low)) => self.is_disk_low = is_disk_low,
             (_, Input::DiskStalled(is_stalled)) => self.is_disk_stalled = is_stalled,
@@ -120,6 +121,7 @@ impl StateMachine for Member {
             group: committee.group,
             member: self.context.own_index(),
             has_ceremony_proof: self.has_ceremony_proof,
+            open_set: self.context.open_set.clone(),
             ..MemberStatus::default()
         };
         if let Phase::Running(running) = &self.phase {

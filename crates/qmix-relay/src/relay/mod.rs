@@ -35,7 +35,7 @@ use crate::supervisor::Supervisor;
 use crate::supervisor::invalid_state::NoPeerQuorum;
 use crate::transport::{PeerPort, open_peer_port, serve_peers};
 use crate::uplink::Uplink;
-use crate::{Environment, RelayHandle, buckets, gateway, monitoring};
+use crate::{Environment, RelayHandle, buckets, gateway, monitoring, open_set};
 
 const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Every acknowledged write is durable, so a process need not wait longer for its threads.
@@ -188,6 +188,7 @@ pub fn build_router(relay: &RelayHandle) -> Router {
     let handle = relay.clone();
     gateway::build_router()
         .merge(monitoring::build_router())
+        .merge(open_set::build_router())
         .with_state(relay.clone())
         .merge(buckets::build_router(Arc::new(move |cascade| handle.find_bucket_store(cascade))))
         .merge(gossip::build_router(relay.gossip.clone()))

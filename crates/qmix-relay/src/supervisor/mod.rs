@@ -27,6 +27,7 @@ use crate::driver::{DriverParts, start_driver};
 use crate::gossip::Gossip;
 use crate::handle::MemberHandle;
 use crate::input_queue::InputQueue;
+use crate::open_set::{follow_open_set, track_open_set};
 use crate::removed_entries::RemovedEntries;
 use crate::runtime::scope::Scope;
 use crate::services::Services;
@@ -273,7 +274,16 @@ impl Supervisor {
             transport,
             scope,
             timestamps,
+            open_set: Default::default(),
+            report_source: Default::default(),
         });
+        let directories = self.directory.subscribe();
+        if position.group == GroupIndex(0) {
+            let path = self.services.disk.get_cascade_directory(cascade.id);
+            member.scope.spawn_task(track_open_set(member.clone(), directories, path));
+        } else if member.buckets.is_some() {
+            member.scope.spawn_task(follow_open_set(member.clone(), directories));
+        }
         if position.group == GroupIndex(0) {
             member.scope.spawn_task(RemovedEntries::record_drains(
                 member.scope.clone(),

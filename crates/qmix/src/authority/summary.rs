@@ -158,6 +158,7 @@ fn get_state_name(state: CascadeState) -> &'static str {
         CascadeState::Active => "active",
         CascadeState::Standby => "standby",
         CascadeState::Draining => "draining",
+        CascadeState::Reserve => "reserve",
     }
 }
 

@@ -206,19 +206,19 @@ impl Workspace {
         Ok(None)
     }
 
-    /// Returns the lowest version from which on no published one has cascade `id` active. A version that
+    /// Returns the lowest version from which on no published one has cascade `id` in use. A version that
     /// is missing from the working directory, or cannot be read, may have.
     pub fn find_first_inactive_version(&self, id: CascadeId) -> Option<u64> {
         let is_inactive = |version: &u64| {
             read_signed_directory(&self.get_version_path(*version)).is_ok_and(|signed| {
                 let cascade = signed.get_unverified().get_cascade(id);
-                cascade.is_some_and(|cascade| cascade.state != CascadeState::Active)
+                cascade.is_some_and(|cascade| !cascade.state.is_in_use())
             })
         };
         (1..=self.get_published_version()).rev().take_while(is_inactive).last()
     }
 
-    /// Returns a configuration that lists the entry members of the active cascades as mirrors, after
+    /// Returns a configuration that lists the entry members of the cascades in use as mirrors, after
     /// the web servers if `includes_servers`.
     pub fn build_client_config(&self, includes_servers: bool) -> Result<ClientConfig> {
         let published = self.published.as_ref().context("no directory is published yet")?;
@@ -227,7 +227,7 @@ impl Workspace {
             .iter_locations()
             .filter(|location| includes_servers && matches!(location, DirectoryLocation::Url(_)));
         let mut mirrors: Vec<_> = servers.cloned().collect();
-        let cascades = published.cascades.iter().filter(|item| item.state == CascadeState::Active);
+        let cascades = published.cascades.iter().filter(|item| item.state.is_in_use());
         let addresses: BTreeSet<_> = cascades
             .flat_map(|cascade| &cascade.groups[0])
             .map(|relay| &relay.public_address)

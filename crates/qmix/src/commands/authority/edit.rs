@@ -253,7 +253,7 @@ async fn check_standby_transition(workspace: &Workspace, id: CascadeId) -> Resul
     let Some(cascade) = published.get_cascade(id) else { return Ok(()) };
     match cascade.state {
         CascadeState::Standby => Ok(()),
-        CascadeState::Active => {
+        CascadeState::Active | CascadeState::Reserve => {
             bail!("run `qmix authority cascade drain {id}` and publish that first")
         }
         CascadeState::Draining => {

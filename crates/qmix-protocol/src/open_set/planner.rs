@@ -1,0 +1,146 @@
+//! The control law: the number of open cascades and the page interval for a load. See
+//! `journal/reserve-cascades.md`.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::MIN_OPEN_COUNT;
+use crate::directory::Parameters;
+use crate::ids::Time;
+
+/// Cascades open when the forecast load exceeds this fraction of the open ones' capacity.
+const OPENING_UTILIZATION: f64 = 0.5;
+/// The forecast load's fraction of the capacity after an opening.
+const TARGET_UTILIZATION: f64 = 0.4;
+/// A cascade closes if the others would have stayed below this fraction throughout the calm period.
+const CLOSING_UTILIZATION: f64 = 0.3;
+/// The highest fraction of the capacity that a shorter page interval can cause.
+const SHORTENING_UTILIZATION: f64 = 0.45;
+/// It is also the longest page interval, so every page has adopted an interval of this age.
+pub const CALM_PERIOD: Duration = Duration::from_secs(120);
+/// The time from a rise of the load until an opened cascade takes packets.
+const FORECAST_HORIZON: Duration = Duration::from_secs(6);
+const SLOPE_WINDOW: Duration = Duration::from_secs(2);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+/// No cascade closes, and no active one returns to the set, sooner after a change of the set.
+pub(super) const SETTLING_TIME: Duration = Duration::from_secs(10);
+const MIN_LENGTHENING_INTERVAL: Duration = Duration::from_secs(3);
+/// Intervals are multiples of this, so that a member's vote changes rarely.
+const INTERVAL_STEP_MS: u32 = 1000;
+/// At the directory's interval, a page sends to each of up to this many cascades.
+const MAX_COVERED_CASCADE_COUNT: usize = 4;
+
+/// Rates are in packets per second.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Observation {
+    pub load: f64,
+    /// The sum of the rates that the open cascades admit.
+    pub capacity: f64,
+    /// The mean rate that a ready cascade admits. It is positive.
+    pub cascade_rate: f64,
+    pub open_count: usize,
+    /// The open cascades that the directory lists as active.
+    pub pinned_count: usize,
+    pub page_interval_ms: Option<u32>,
+    pub directory_interval_ms: u32,
+    /// The time since a cascade entered or left the set, or began to close.
+    pub membership_age: Duration,
+    pub interval_age: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Plan {
+    pub open_count: usize,
+    pub page_interval_ms: Option<u32>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Planner {
+    /// The loads of the calm period, and one before it. There is no gap between them.
+    samples: VecDeque<(Time, f64)>,
+}
+
+impl Planner {
+    pub fn compute_plan(&mut self, now: Time, observation: &Observation) -> Plan {
+        self.record_load(now, observation.load);
+        Plan {
+            open_count: self.compute_open_count(now, observation),
+            page_interval_ms: self.compute_page_interval(now, observation),
+        }
+    }
+
+    fn record_load(&mut self, now: Time, load: f64) {
+        let age = self.samples.back().map_or(Duration::MAX, |&(time, _)| now.since(time));
+        // A load that the member has not seen may have been high.
+        if age > SETTLING_TIME {
+            self.samples.clear();
+        }
+        if age >= SAMPLE_INTERVAL {
+            self.samples.push_back((now, load));
+        }
+        while self.samples.get(1).is_some_and(|&(time, _)| now.since(time) >= CALM_PERIOD) {
+            self.samples.pop_front();
+        }
+    }
+
+    /// Returns the highest load of the calm period, or `None` if the member has not seen all of it.
+    fn find_peak_load(&self, now: Time, load: f64) -> Option<f64> {
+        let loads = self.samples.iter().map(|&(_, load)| load);
+        (now.since(self.samples.front()?.0) >= CALM_PERIOD).then(|| loads.fold(load, f64::max))
+    }
+
+    /// Extrapolates a rise, to at most twice `load`.
+    fn forecast_load(&self, now: Time, load: f64) -> f64 {
+        let earlier = self.samples.iter().rfind(|&&(time, _)| now.since(time) >= SLOPE_WINDOW);
+        let rise = earlier.map_or(0.0, |&(time, earlier_load)| {
+            (load - earlier_load) * FORECAST_HORIZON.div_duration_f64(now.since(time))
+        });
+        load + rise.clamp(0.0, load)
+    }
+
+    fn compute_open_count(&self, now: Time, observation: &Observation) -> usize {
+        let &Observation { load, capacity, cascade_rate, open_count, .. } = observation;
+        let forecast = self.forecast_load(now, load);
+        if forecast > OPENING_UTILIZATION * capacity {
+            let missing_capacity = forecast / TARGET_UTILIZATION - capacity;
+            return open_count.saturating_add((missing_capacity / cascade_rate).ceil() as usize);
+        }
+        let remaining_capacity = capacity * (1.0 - 1.0 / open_count as f64);
+        let is_calm = (self.find_peak_load(now, load))
+            .is_some_and(|peak| peak < CLOSING_UTILIZATION * remaining_capacity);
+        open_count - usize::from(is_calm && observation.membership_age >= SETTLING_TIME)
+    }
+
+    /// The network cannot tell cover from tips, so it assumes that all load may be cover.
+    fn compute_page_interval(&self, now: Time, observation: &Observation) -> Option<u32> {
+        let &Observation { load, open_count, page_interval_ms, directory_interval_ms, .. } =
+            observation;
+        let min_count = observation.pinned_count.max(MIN_OPEN_COUNT);
+        let min_capacity = observation.cascade_rate * min_count as f64;
+        let current_ms = f64::from(page_interval_ms.unwrap_or(0).max(directory_interval_ms));
+        let round_up = |milliseconds: f64| {
+            let milliseconds = milliseconds.min(Parameters::MAX_PAGE_INTERVAL_MS.into()) as u32;
+            milliseconds.next_multiple_of(INTERVAL_STEP_MS)
+        };
+        // Above this load, further cascades open or stay open.
+        let max_load = min_capacity
+            * if open_count > min_count { CLOSING_UTILIZATION } else { OPENING_UTILIZATION };
+        if load > max_load && observation.interval_age >= MIN_LENGTHENING_INTERVAL {
+            let factor = load / (CLOSING_UTILIZATION * min_capacity);
+            return Some(round_up(current_ms * factor.max(2.0)));
+        }
+        let is_relieved = page_interval_ms.is_some()
+            && open_count <= min_count
+            && observation.interval_age >= CALM_PERIOD + SETTLING_TIME;
+        let Some(peak_load) = self.find_peak_load(now, load).filter(|_| is_relieved) else {
+            return page_interval_ms;
+        };
+        let shortest_ms = current_ms * peak_load / (SHORTENING_UTILIZATION * min_capacity);
+        let covered_count = min_count.min(MAX_COVERED_CASCADE_COUNT) as f64;
+        if shortest_ms * covered_count <= directory_interval_ms.into() {
+            return None;
+        }
+        let shortest_ms = round_up(shortest_ms.max(f64::from(directory_interval_ms) + 1.0));
+        page_interval_ms.min(Some(shortest_ms))
+    }
+}
