@@ -20,6 +20,10 @@ from ..conftest import TIMEOUT_SECONDS, Devnet, run_devnet, run_until_ready
 POLICY_VIOLATION = "Content.Security.Policy|violates the following directive"
 # The hash of "body {}", an inline style that Playwright inserts before a screenshot in Firefox.
 SCREENSHOT_STYLE_HASH = "sha256-YjaKGiklmzC6wjXA513HAMmzus8VE61XCOT+SmwNZWA="
+# Firefox reports each WebSocket that fails or is cancelled as an error, although scripts handle it.
+WEB_SOCKET_FAILURE = "Firefox can’t establish a connection to the server at ws|The connection to ws"
+# The source's program opens its page through a file. The page for browsers starts workers.
+LOCAL_URL_PREFIXES = ("file:///", "blob:", "data:")
 # A second inbox of one mailbox gets a notice, which could move the page's buttons during a click.
 MAILBOX_NAMES = (f"newsroom-{index}" for index in itertools.count(200))
 
@@ -64,10 +68,10 @@ def context(browser: Browser) -> Iterator[BrowserContext]:
         context.on("request", lambda request: urls.add(request.url))
         context.on("console", lambda message: messages.append(message.text))
         yield context
+    errors = [text for text in errors if not re.match(WEB_SOCKET_FAILURE, text)]
     violations = [text for text in messages if re.search(POLICY_VIOLATION, text)]
     assert [text for text in errors + violations if SCREENSHOT_STYLE_HASH not in text] == []
-    # The source's program opens its page through a local file.
-    hosts = {urlsplit(url).hostname for url in urls if not url.startswith("file:///")}
+    hosts = {urlsplit(url).hostname for url in urls if not url.startswith(LOCAL_URL_PREFIXES)}
     assert all(ip_address(host or "").is_loopback for host in hosts - {"localhost"})
 
 

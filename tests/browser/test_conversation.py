@@ -123,7 +123,7 @@ def test_conversation_through_both_pages_leaves_nothing_on_the_sources_disk(
         expect(page.locator("#replies .tip-text")).to_have_text(answers[:1])
         assert page.locator("#replies .tip-text *").count() == 0
         expect(page.locator("#replies strong")).to_have_text(mailbox)
-        expect(page.get_by_text("compare who ran this program each time")).to_be_visible()
+        expect(page.get_by_text("compare who used the tip line each time")).to_be_visible()
         page.get_by_label("Your follow-up").fill(follow_up)
         page.get_by_role("button", name="Send follow-up").click()
 

@@ -62,7 +62,7 @@ impl SealedReply {
 }
 
 /// The secret from which a source derives one reply key for each mailbox key.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ReplySeed {
     secret: SecretBytes,
     network: Digest,

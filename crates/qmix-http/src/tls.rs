@@ -27,6 +27,7 @@ pub const HEALTH_CHECK_PROTOCOLS: [&[u8]; 2] = [b"h2", HTTP_PROTOCOL];
 /// The DER encoding of an Ed25519 `SubjectPublicKeyInfo` up to the key (RFC 8410).
 const ED25519_KEY_INFO_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
+#[cfg_attr(target_arch = "wasm32", allow(deprecated, reason = "only X25519 is used anyway"))]
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     Arc::new(CryptoProvider {
         cipher_suites: vec![

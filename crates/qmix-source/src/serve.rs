@@ -36,6 +36,8 @@ const PAGE: Page = Page {
     scripts: &[
         ("/page.js", include_str!("page/page.js")),
         ("/api.js", include_str!("page/api.js")),
+        ("/closing.js", include_str!("page/closing.js")),
+        ("/edition.js", include_str!("page/edition.js")),
         ("/form.js", include_str!("page/form.js")),
         ("/history.js", include_str!("page/history.js")),
         ("/mailboxes.js", include_str!("page/mailboxes.js")),

@@ -10,6 +10,7 @@ pub mod bridge;
 pub mod cli;
 pub mod commands;
 pub mod devnet;
+pub mod web_page;
 
 pub use qmix_ui::{arguments, console, errln, exit, outln, program, web};
 

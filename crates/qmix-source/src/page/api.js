@@ -1,9 +1,6 @@
-// Requests to `qmix source serve`.
+// Requests to the router of `qmix-source-api`.
 
-import { verifyServer } from "./request.js";
-
-/** A suspended program accepts connections and never answers. The polls report that, and other requests wait. */
-const GET_TIMEOUT_MS = 3000;
+import { prepareRequest, PROGRAM } from "./edition.js";
 
 /** The program has refused the request, with the HTTP status in `cause`. */
 export class RefusalError extends Error {
@@ -16,12 +13,10 @@ export class NotSentError extends Error {}
 
 /** After an error that is neither a `RefusalError` nor a `NotSentError`, the request's outcome is unknown. */
 export async function requestApi(method, path, body) {
-  const options = { method, headers: { "content-type": "application/json" }, body: JSON.stringify(body) };
-  const signal = method === "GET" ? AbortSignal.timeout(GET_TIMEOUT_MS) : null;
-  await verifyServer(signal).catch((cause) => {
+  const sendRequest = await prepareRequest(method, path, body).catch((cause) => {
     throw new NotSentError("the program is not running", { cause });
   });
-  const response = await fetch(`api/${path}`, { ...options, signal });
+  const response = await sendRequest();
   if (!response.ok) {
     const error = new RefusalError(await response.text(), { cause: response.status });
     error.originalName = response.headers.get("qmix-repeated-tip");
@@ -35,5 +30,5 @@ export const isOutcomeKnown = (error) => error instanceof RefusalError || error 
 
 /** Returns the end of a sentence that explains an error of `requestApi`. */
 export function describeError(error) {
-  return isOutcomeKnown(error) ? error.message.replace(/[^?]$/, "$&.") : "the program did not answer.";
+  return isOutcomeKnown(error) ? error.message.replace(/[^?]$/, "$&.") : `${PROGRAM} did not answer.`;
 }

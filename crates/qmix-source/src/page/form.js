@@ -2,6 +2,7 @@
 
 import { describeError, isOutcomeKnown, RefusalError } from "./api.js";
 import { getElement, setOptionalText, setText } from "./dom.js";
+import { PROGRAM, PROGRAM_CAPITALIZED } from "./edition.js";
 import { knownTips } from "./history.js";
 import { chooseMailbox, findChosenMailbox, listMailboxes } from "./mailboxes.js";
 import { showPassphrase } from "./passphrases.js";
@@ -71,7 +72,7 @@ function describeLongTip(byteCount, packetLimit) {
     ? `This tip needs about ${partCount} parts. It would be held back until you accept the risk, because ${risk.cause}. `
     : `This tip leaves in about ${partCount} parts, over ${formatDuration(partCount * latestStatus.tip_interval_seconds)}. `;
   return schedule +
-    "A newsroom that works with someone who watches the internet can tell who ran this program during all that time. " +
+    "A newsroom that works with someone who watches the internet can tell who used the tip line during all that time. " +
     `Use Tor, or stay within ${formatNumber(packetLimit)} bytes.`;
 }
 
@@ -192,11 +193,11 @@ function describeRepetition() {
 /** Says what is known about a visible text that the program may have stored and does not list. */
 function renderUnansweredSubmission() {
   const runId = isSubmitting ? null : findSubmission(getVisibleDraft())?.unansweredRunId ?? null;
-  let text = "The program did not answer, so it may or may not have your tip. Keep this tab open and start the program. This page then looks for the tip.";
+  let text = `${PROGRAM_CAPITALIZED} did not answer, so it may or may not have your tip. Keep this tab open. It looks for the tip once ${PROGRAM} runs again.`;
   if (!isStopped) {
     text = runId === latestStatus.run_id
       ? "The program did not answer, and does not list your tip yet. If you send it again unchanged, it still leaves only once."
-      : "The program stopped before it answered, and does not list your tip. Either it never stored the tip, or a run that this page did not see has sent it. " +
+      : `${PROGRAM_CAPITALIZED} stopped before it answered, and does not list your tip. Either it never stored the tip, or a run that this tab did not see has sent it. ` +
         `${describeRepetition()} But a tip that leaves twice could help it to identify you.`;
   }
   setOptionalText("unanswered-notice", runId === null ? "" : text);

@@ -2,6 +2,7 @@
 
 import { RefusalError, requestApi } from "./api.js";
 import { formatCount, getElement, setOptionalText, setText } from "./dom.js";
+import { describeRoute, PROGRAM, PROGRAM_CAPITALIZED } from "./edition.js";
 import { setMailboxes } from "./mailboxes.js";
 import { formatNumber } from "./text.js";
 
@@ -10,7 +11,7 @@ const STOPPED_TEXT =
   "The program has stopped or does not answer. It sends nothing while it is stopped, so start it again. " +
   "If this page does not continue then, open the address that the program shows.";
 const COVER_ON_TEXT =
-  "The program sends packets at regular intervals, and a tip replaces one of them. Someone who watches " +
+  `${PROGRAM_CAPITALIZED} sends packets at regular intervals, and a tip replaces one of them. Someone who watches ` +
   "your connection can see that you run it, but not whether you sent a tip or read an answer. Leave it running before and after.";
 const COVER_OFF_TEXT = "Cover is off. Someone who watches your connection can see when you send a tip.";
 const OPERATOR_OUTLOOK = "Only the operator can change that, so waiting is unlikely to help.";
@@ -19,7 +20,7 @@ export const TRACING_RISKS = {
   overload: { cause: "the network is overloaded and everyone sends less often", outlook: "It leaves by itself when the overload is over." },
   several_cascades: { cause: "the network spreads its users over several sets of relays", outlook: OPERATOR_OUTLOOK },
   long_interval: { cause: "the network’s operator has everyone send less often", outlook: OPERATOR_OUTLOOK },
-  slow_link: { cause: "your connection is too slow for the program’s packets", outlook: "It leaves by itself only on a faster connection." },
+  slow_link: { cause: `your connection is too slow for ${PROGRAM}’s packets`, outlook: "It leaves by itself only on a faster connection." },
 };
 
 /** @type {any} The JSON of the program's last status, or null before the first. */
@@ -65,7 +66,7 @@ function describeProblems({ refusal, tracing_risk, proxy_tip_count, locked_tip_c
   return [
     refusal && `Tips cannot leave right now: ${refusal}.`,
     tracing_risk && `A long tip or a follow-up is easier to trace now, because ${TRACING_RISKS[tracing_risk].cause}. ` +
-      "The program holds them back unless you choose to send them.",
+      `${PROGRAM_CAPITALIZED} holds them back unless you choose to send them.`,
     proxy_tip_count > 0 && `The Tor edition of the program has ${formatCount(proxy_tip_count, "unsent tip")} on this computer. ` +
       "This edition does not use Tor, so start that one to continue.",
     locked_tip_count > 0 && `Another copy of the program has ${formatCount(locked_tip_count, "unsaved tip")}. ` +
@@ -79,11 +80,10 @@ function describeProblems({ refusal, tracing_risk, proxy_tip_count, locked_tip_c
 }
 
 function renderRoute({ proxy }) {
-  setOptionalText("route-badge", proxy ? "Through Tor or a proxy" : "Direct connection");
+  const { badge, text } = describeRoute(proxy);
+  setOptionalText("route-badge", badge);
   getElement("route-badge").classList.toggle("warning", !proxy);
-  setText(getElement("route-text"), proxy
-    ? `This tip leaves only through Tor or another proxy, now at ${proxy}.`
-    : "This tip leaves without Tor, so your network and the relays can see that you run this program.");
+  setText(getElement("route-text"), text);
 }
 
 function renderCover({ refusal, next_slot_seconds, saved_cover_count }) {

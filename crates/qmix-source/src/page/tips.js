@@ -2,6 +2,7 @@
 
 import { describeError, isOutcomeKnown, requestApi } from "./api.js";
 import { cloneTemplate, getElement, selectElement, setOptionalText, setText } from "./dom.js";
+import { PROGRAM, PROGRAM_CAPITALIZED } from "./edition.js";
 import { isListed, knownTips } from "./history.js";
 import { closePassphrase, mayHaveLostPassphrase, renderPassphrases } from "./passphrases.js";
 import { addStatusListener, isStopped, latestStatus, refreshStatus, TRACING_RISKS } from "./status.js";
@@ -16,11 +17,11 @@ const TIP_STATES = {
   pending: {
     label: "Pending", style: "warning",
     explain: () => "On its way, but not confirmed yet. That takes seconds, or minutes on a busy network. " +
-      "The program keeps trying. Do not send it again.",
+      `${PROGRAM_CAPITALIZED} keeps trying. Do not send it again.`,
   },
   refused: {
     label: "Refused", style: "danger", discard: "Discard",
-    explain: (tip) => `Not sent: ${tip.reason}. The program tries again ${describeWait(tip)}.`,
+    explain: (tip) => `Not sent: ${tip.reason}. ${PROGRAM_CAPITALIZED} tries again ${describeWait(tip)}.`,
   },
   traceable: {
     label: "Held back", style: "danger", discard: "Discard", confirm: "Send it anyway", confirmPath: "/risk",
@@ -49,7 +50,7 @@ const TIP_STATES = {
   uncertain_recipient: {
     label: "Needs a decision", style: "danger", discard: "Discard", confirm: "I chose another, send it",
     explain: (tip) => `Paused until you answer. ${tip.reason.join(" and ")} closed or changed its key, and for your safety ` +
-      "the program has not stored which newsroom you chose. If you chose that one, discard this tip and write it again.",
+      `${PROGRAM} has not stored which newsroom you chose. If you chose that one, discard this tip and write it again.`,
   },
   expired: {
     label: "Unconfirmed", style: "danger", discard: "Discard", confirm: "Send again",
@@ -64,20 +65,20 @@ const TIP_STATES = {
   undeleted: {
     label: "Not deleted", style: "danger", discard: "Discard",
     explain: (tip) => `This run sends nothing more of it, but the next one would, because its file cannot be deleted: ${tip.reason}. ` +
-      "The program keeps trying.",
+      `${PROGRAM_CAPITALIZED} keeps trying.`,
   },
   ended: {
     label: "Probably saved", style: "warning",
-    explain: () => "The program stopped before this page saw the result, and the tip no longer waits on this computer. So it is saved, " +
+    explain: () => "Sending stopped before this tab saw the result, and the tip no longer waits on this computer. So it is saved, " +
       "unless you discarded it or were told elsewhere that it failed. Writing it again could deliver it twice.",
   },
   elsewhere: {
     label: "Unknown", style: "danger",
-    explain: () => "This run of the program does not have it. It may be saved, or be the tip that the notice at the top mentions.",
+    explain: () => "This run does not have it. It may be saved, or be the tip that the notice at the top mentions.",
   },
   unknown: {
     label: "Unknown", style: "danger",
-    explain: () => "This page cannot tell what has happened to this tip until the program runs again.",
+    explain: () => `What has happened to this tip is unknown until ${PROGRAM} runs again.`,
   },
 };
 

@@ -12,11 +12,13 @@ use qmix_protocol::directory::Parameters;
 use qmix_relay::process::wait_for_shutdown;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use url::Url;
 
 use crate::bridge::BoundBridge;
 use crate::devnet::process::ChildArguments;
 use crate::devnet::{Devnet, LinkSpec, NetworkSpec};
 use crate::exit::{ExitStatus, WithExitStatus};
+use crate::web_page::{self, WebAssets};
 use crate::{errln, outln};
 
 const FORMAT_VERSION: u32 = 1;
@@ -102,6 +104,7 @@ impl UpArguments {
         let bridge_url = bridge.url.clone();
         tokio::spawn(bridge.serve_browsers());
         write_process_list(&devnet, &root, &bridge_url)?;
+        let page_address = write_page(&devnet, &root, &bridge_url).await?;
         if devnet.directory.get_reply_cascade().is_none() {
             errln!(
                 "note: release 0.1 created this network, so its mailbox keys support no replies or \
@@ -111,7 +114,7 @@ impl UpArguments {
         errln!("started {} relays; waiting until they accept tips", devnet.processes.len());
         devnet.wait_until_ready().await?;
         outln!(
-            "ready: {} relays, {} mailboxes, bridge {bridge_url}, client configuration {}",
+            "ready: {} relays, {} mailboxes, bridge {bridge_url}, {page_address}client configuration {}",
             devnet.processes.len(),
             spec.mailbox_count,
             root.join("client.toml").display()
@@ -186,6 +189,19 @@ fn lock_directory(root: &Path) -> Result<File> {
         .with_context(|| format!("cannot write to --dir {}", root.display()))?;
     lock.try_lock().with_context(|| format!("another devnet is running in {}", root.display()))?;
     Ok(lock)
+}
+
+/// Returns the part of the `ready` line with the address of the source's page, if this build has one.
+async fn write_page(devnet: &Devnet, root: &Path, bridge_url: &str) -> Result<String> {
+    if let Err(error) = web_page::check_build() {
+        errln!("note: {error}");
+        return Ok(String::new());
+    }
+    let (config, path) = (&devnet.client_config, root.join("page.html"));
+    let page = WebAssets::load(config, &[bridge_url.parse()?]).await?.build_page();
+    write_public_file(&path, page.as_bytes())?;
+    let url = Url::from_file_path(std::path::absolute(path)?).expect("the path is absolute");
+    Ok(format!("page {url}, "))
 }
 
 fn write_process_list(devnet: &Devnet, root: &Path, bridge_url: &str) -> Result<()> {

@@ -4,6 +4,7 @@ mod edit;
 mod embed;
 mod keys;
 mod mailbox;
+mod web;
 
 use std::path::{Path, PathBuf};
 
@@ -81,6 +82,10 @@ enum Command {
     },
     /// Create the program that sources download, from qmix-source and a client.toml
     EmbedConfig(embed::Arguments),
+    /// Write the source's page for browsers, as one HTML file
+    WebPage(web::Arguments),
+    /// Write the JavaScript module with which a news site embeds a source, and its types
+    WebModule(web::Arguments),
     /// Delete the draft
     Discard,
 }
@@ -154,6 +159,8 @@ impl Command {
                 }
             }
             Self::EmbedConfig(arguments) => arguments.run()?,
+            Self::WebPage(arguments) => arguments.write_page().await?,
+            Self::WebModule(arguments) => arguments.write_module().await?,
             Self::Discard => Workspace::open(path)?.discard_draft()?,
         }
         Ok(())

@@ -1,0 +1,79 @@
+//! One HTTPS connection to one relay, inside a WebSocket to a bridge.
+
+use std::io;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::RemoteHandle;
+use hyper::client::conn::http1;
+use hyper_util::rt::TokioIo;
+use qmix_http::{ConnectionError, RequestSender, receive_health_list, send_request, start_tls};
+use qmix_protocol::directory::RelayDescriptor;
+use qmix_source_core::{HealthList, MemberRequest};
+use wasm_bindgen_futures::spawn_local;
+use ws_stream_wasm::{WsMeta, WsStream};
+
+use crate::bridges::Bridge;
+
+pub async fn open_web_socket(bridge: &Bridge, path: &str) -> Result<WsStream, ConnectionError> {
+    match WsMeta::connect(format!("{}{path}", bridge.url), None).await {
+        Ok((_, stream)) => Ok(stream),
+        Err(error) => {
+            let cause = io::Error::other(error.to_string());
+            Err(ConnectionError::Connect { address: bridge.url.clone(), cause })
+        }
+    }
+}
+
+/// A stream of bytes that the bridge can read and change. Dropping it closes it.
+pub struct Socket {
+    bridge: Rc<Bridge>,
+    stream: WsStream,
+}
+
+impl Socket {
+    pub async fn open(
+        bridge: Rc<Bridge>,
+        relay: &RelayDescriptor,
+    ) -> Result<Self, ConnectionError> {
+        bridge.record_attempt();
+        let stream =
+            open_web_socket(&bridge, &format!("/connect/{}", relay.public_address)).await?;
+        Ok(Self { bridge, stream })
+    }
+
+    pub async fn run_handshake(
+        self,
+        relay: &RelayDescriptor,
+        is_health_check: bool,
+    ) -> Result<(Connection, HealthList), ConnectionError> {
+        let Self { bridge, stream } = self;
+        let mut stream = start_tls(stream.into_io(), relay, is_health_check).await?;
+        let health_list = receive_health_list(&mut stream, relay).await?;
+        bridge.record_answer();
+        let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
+        let (task, task_handle) = connection.remote_handle();
+        spawn_local(task);
+        Ok((Connection { bridge, sender, _task_handle: task_handle }, health_list))
+    }
+}
+
+/// Dropping it closes it.
+pub struct Connection {
+    bridge: Rc<Bridge>,
+    sender: RequestSender,
+    _task_handle: RemoteHandle<hyper::Result<()>>,
+}
+
+impl Connection {
+    pub async fn send_request(&mut self, request: MemberRequest) -> Result<Bytes, ConnectionError> {
+        let (path, max_bytes) = (request.format_path(), request.get_max_response_bytes());
+        self.bridge.record_attempt();
+        let result = send_request(&mut self.sender, &path, request.encode_body(), max_bytes).await;
+        if let Ok(_) | Err(ConnectionError::Status { .. }) = result {
+            self.bridge.record_answer();
+        }
+        result
+    }
+}

@@ -1,0 +1,67 @@
+"""A TCP proxy in front of a real bridge, which stalls, corrupts data or withholds receipts."""
+
+import select
+import socket
+import socketserver
+import threading
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from typing import Literal
+from urllib.parse import urlsplit
+
+Behavior = Literal["forward", "stall", "corrupt", "withhold_receipts"]
+# A client has sent more than this only after it has posted a packet.
+MAX_BYTES_BEFORE_POST = 3000
+
+
+class BridgeHandler(socketserver.BaseRequestHandler):
+    request: socket.socket
+    server: "LyingBridge"
+
+    def alter_response(self, data: bytes, sent_length: int) -> bytes:
+        behavior = self.server.behavior
+        if behavior == "forward" or data.startswith(b"HTTP/"):
+            return data
+        if behavior == "withhold_receipts" and sent_length <= MAX_BYTES_BEFORE_POST:
+            return data
+        self.server.lie_counts[behavior] += 1
+        return data[:-1] + bytes([data[-1] ^ 1]) if behavior == "corrupt" else b""
+
+    def handle(self) -> None:
+        with suppress(OSError), socket.create_connection(self.server.target) as bridge:
+            sent_length = 0
+            while data := (sender := select.select([bridge, self.request], [], [])[0][0]).recv(
+                65536
+            ):
+                if sender is bridge:
+                    self.request.sendall(self.alter_response(data, sent_length))
+                    continue
+                self.server.post_count += (
+                    sent_length <= MAX_BYTES_BEFORE_POST < sent_length + len(data)
+                )
+                sent_length += len(data)
+                bridge.sendall(data)
+
+
+class LyingBridge(socketserver.ThreadingTCPServer):
+    daemon_threads = True
+    request_queue_size = 128
+    post_count = 0
+
+    def __init__(self, bridge_url: str, behavior: Behavior) -> None:
+        super().__init__(("127.0.0.1", 0), BridgeHandler)
+        self.target = ("127.0.0.1", urlsplit(bridge_url).port or 0)
+        self.behavior = behavior
+        self.lie_counts = Counter[Behavior]()
+        self.url = f"ws://127.0.0.1:{self.server_address[1]}"
+
+
+@contextmanager
+def run_lying_bridge(bridge_url: str, behavior: Behavior) -> Iterator[LyingBridge]:
+    with LyingBridge(bridge_url, behavior) as bridge:
+        threading.Thread(target=bridge.serve_forever, args=(0.05,)).start()
+        try:
+            yield bridge
+        finally:
+            bridge.shutdown()
