@@ -56,7 +56,7 @@ enum Answer {
 
 pub(super) struct Fetcher {
     pub group: Arc<ExitGroup>,
-    bucket: BucketIndex,
+    pub bucket: BucketIndex,
     /// The number of members that must have deleted a batch before it is skipped.
     deletion_quorum: usize,
     requests: Requests,

@@ -26,10 +26,15 @@ impl ByteCounts {
 
     /// Returns whether one of `members` has been sending pages since the last call.
     pub fn take_progress(&mut self, group: &ExitGroup, members: MemberSet) -> bool {
+        !self.take_sending_members(group, members).is_empty()
+    }
+
+    /// Returns those of `members` that have been sending pages or shards since the last call.
+    pub fn take_sending_members(&mut self, group: &ExitGroup, members: MemberSet) -> MemberSet {
         let earlier = std::mem::replace(self, Self::new(group));
         let min_bytes = (self.time - earlier.time).as_secs_f64() * MIN_BYTES_PER_SECOND;
-        let mut indexes = members.iter().map(|member| member.index());
-        indexes.any(|index| (self.counts[index] - earlier.counts[index]) as f64 > min_bytes)
+        let count_bytes = |index: usize| (self.counts[index] - earlier.counts[index]) as f64;
+        members.iter().filter(|member| count_bytes(member.index()) > min_bytes).collect()
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! The first page of a batch tells how many more there are. Those are fetched in parallel from all
 //! members, while the request for the next first page is under way. A reader that is current also
-//! requests the pages of the next batch in advance, which saves a round trip.
+//! requests the pages of the next batch in advance, which saves a round trip. While batches are large, a
+//! mailbox's reader that is current uses [`CodedReader`] instead.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -21,6 +22,7 @@ use tokio::task::{JoinSet, unconstrained};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::ExitGroup;
+use super::coded::CodedReader;
 use super::fetcher::{Fetcher, ReadOutcome, Route, TARGET_LATENCY};
 use super::first_pages::FirstPages;
 use super::requests::Request;
@@ -31,7 +33,7 @@ const PAGE_BYTES: usize = PAGE_ENTRY_COUNT * BUCKET_ENTRY_BYTES;
 /// A chunk takes no further page once its entries have this size.
 const CHUNK_BYTES: usize = 8 << 20;
 /// The next batch may be this many times as large as the last one, and need no further round trip.
-const PREFETCH_FACTOR: usize = 4;
+pub(super) const PREFETCH_FACTOR: usize = 4;
 const INITIAL_CONCURRENCY: usize = 48;
 const CONCURRENCY_RANGE: RangeInclusive<usize> = 2..=160;
 /// Without 2f+1 answers in this time, a reader downloads the batches that predate its mailbox. Without
@@ -132,6 +134,7 @@ impl BucketReader {
         let fetcher = Arc::new(fetcher);
         let scheduler = Scheduler {
             first_pages: FirstPages::new(fetcher.clone(), batches, buffer_bytes),
+            coded: added_version.map(|_| CodedReader::new(fetcher.group.clone(), fetcher.bucket)),
             fetcher: fetcher.clone(),
             added_version,
             slots,
@@ -192,6 +195,8 @@ impl BucketReader {
 struct Scheduler {
     fetcher: Arc<Fetcher>,
     first_pages: FirstPages,
+    /// `None` for a store that refills, which may not ask every member.
+    coded: Option<CodedReader>,
     /// That of the mailbox, until a page proves that the mailbox has opened.
     added_version: Option<u64>,
     slots: mpsc::UnboundedSender<Slot>,
@@ -206,6 +211,9 @@ impl Scheduler {
     async fn run(mut self) {
         loop {
             let first_batch = self.first_pages.get_next_batch();
+            if self.read_coded_batch(first_batch).await {
+                continue;
+            }
             // Members may be unable to answer for old batches, which a new mailbox does not need.
             let unopened_batch = self.find_unopened_batch();
             let find_opening = async {
@@ -236,6 +244,33 @@ impl Scheduler {
         self.page_tasks.join_all().await;
     }
 
+    /// Returns false if the first page of `batch` must be read from single members.
+    async fn read_coded_batch(&mut self, batch: BatchNumber) -> bool {
+        let (mut page_index, mut page_count) = (0, 1);
+        while page_index < page_count
+            && let Some(coded) = &mut self.coded
+            && let Some(pages) = coded.read_part(batch, page_index, page_count).await
+        {
+            for page in pages {
+                (page_index, page_count) = (page_index + 1, page.page_count());
+                self.send_page(page).await;
+            }
+        }
+        if page_index == 0 {
+            return false;
+        }
+        for page_index in page_index..page_count {
+            self.start_page_task(batch, page_index).await;
+        }
+        self.first_pages.skip_through(batch);
+        true
+    }
+
+    async fn send_page(&self, page: VerifiedPage) {
+        let slot = self.reserve_slot(page.page().entries.len()).await;
+        drop(slot.send(BucketEvent::Page(page.into())));
+    }
+
     /// `first_pages` belong to consecutive batches.
     async fn schedule_batches(&mut self, first_pages: Vec<VerifiedPage>) {
         let mut batch_bytes = 0;
@@ -249,8 +284,8 @@ impl Scheduler {
             }
             let page_count = page.page_count();
             batch_bytes = page_count as usize * page.page().entries.len();
-            let slot = self.reserve_slot(page.page().entries.len()).await;
-            drop(slot.send(BucketEvent::Page(page.into())));
+            self.coded.iter_mut().for_each(|coded| coded.record_page(&page));
+            self.send_page(page).await;
             for page_index in 1..page_count {
                 self.start_page_task(batch, page_index).await;
             }
@@ -263,7 +298,9 @@ impl Scheduler {
             {
                 self.skip_unopened_batches(batch).await;
             }
-        } else if !self.first_pages.is_finished() {
+        } else if !self.first_pages.is_finished()
+            && !self.coded.as_ref().is_some_and(|coded| coded.is_coded(next_batch))
+        {
             let limit =
                 self.concurrency.get_limit().min(self.buffer.available_permits() / PAGE_BYTES);
             let page_count = (PREFETCH_FACTOR * batch_bytes).saturating_sub(1) / PAGE_BYTES;

@@ -11,7 +11,7 @@ use qmix_crypto::BUCKET_ENTRY_BYTES;
 use qmix_protocol::BatchNumber;
 use qmix_protocol::certificate::BatchCertificate;
 use qmix_protocol::context::encode;
-use qmix_protocol::mailbox::{Page, ReadReply};
+use qmix_protocol::mailbox::{Page, PartShard, ReadReply};
 use qmix_protocol::replies::{ReplyFile, ReplyHeader, ReplyStatus};
 
 use super::Controller;
@@ -32,7 +32,7 @@ pub(super) async fn corrupt_reply(
         controller.count_action(FaultKind::CorruptMailbox);
         return encode(&None::<BatchCertificate>).into_response();
     }
-    let Some((_, operation @ ("read" | "reply-status" | "reply-files"))) =
+    let Some((_, operation @ ("read" | "shard" | "reply-status" | "reply-files"))) =
         path.split_once("/buckets/")
     else {
         return response;
@@ -40,6 +40,15 @@ pub(super) async fn corrupt_reply(
     let Ok(body) = to_bytes(response.into_body(), usize::MAX).await else {
         return StatusCode::INTERNAL_SERVER_ERROR.into_response();
     };
+    if operation == "shard" {
+        let reply: Option<PartShard> = borsh::from_slice(&body).expect("this relay encoded it");
+        let corrupt =
+            |shard| corrupt_shard(shard, controller.count_action(FaultKind::CorruptMailbox));
+        return match reply.map(corrupt) {
+            Some(None) => std::future::pending().await,
+            reply => encode(&reply.flatten()).into_response(),
+        };
+    }
     if operation == "reply-status" {
         let status = borsh::from_slice(&body).expect("this relay encoded it");
         let action_index = controller.count_action(FaultKind::CorruptMailbox);
@@ -86,6 +95,18 @@ fn corrupt_reply_file(file: &mut ReplyFile, action_index: u64) {
     if action_index & 2 == 0 {
         file.certificate.statement.replies_digest = ReplyHeader::hash_replies(&file.replies);
     }
+}
+
+/// `None` means that the request is never answered.
+fn corrupt_shard(mut reply: PartShard, action_index: u64) -> Option<PartShard> {
+    match action_index % 5 {
+        0 => reply.shard = alter_bytes(&reply.shard, 0),
+        1 => reply.shard.truncate(1),
+        2 => reply.summary.length = u32::MAX,
+        3 => reply.certificate.statement.bucket_root = None,
+        _ => return None,
+    }
+    Some(reply)
 }
 
 /// `pages` must not be empty. `None` means that the request is never answered.

@@ -120,7 +120,7 @@ impl World {
             let write_count = self.rng.random_range(0..=queue.len());
             queue.into_iter().take(write_count).for_each(|write| node.disk.apply_bulk_write(write));
         }
-        self.checker.deliveries.read_store(self.now, &node.disk)?;
+        self.checker.deliveries.read_store(self.now, node)?;
         for to in 0..self.nodes.len() {
             self.network.get_link(index, to).is_reconnect_scheduled = false;
         }

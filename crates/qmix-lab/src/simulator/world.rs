@@ -210,7 +210,7 @@ impl World {
                 }
                 self.nodes[node].disk.apply_bulk_write(write);
                 if target.is_none() && self.nodes[node].is_serving_newsrooms(self.now) {
-                    self.checker.deliveries.read_store(self.now, &self.nodes[node].disk)?;
+                    self.checker.deliveries.read_store(self.now, &self.nodes[node])?;
                 }
             }
             ProcessEvent::FinishJob(job) => {

@@ -3,11 +3,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use qmix_crypto::{BUCKET_ENTRY_BYTES, Digest, IdentitySecret, aggregate_bls};
 
-use super::{BucketTable, PAGE_ENTRY_COUNT, Page, PageError, compute_bucket_root};
+use super::{
+    BucketTable, PAGE_ENTRY_COUNT, Page, PageError, PartDecoder, PartShard, ShardQuery,
+    compute_bucket_root,
+};
 use crate::blob::Blob;
 use crate::certificate::{BatchCertificate, BatchPosition, BatchStatement};
 use crate::committee::{Certificate, Committee, MultiSignature};
-use crate::ids::{BatchNumber, BucketIndex, CascadeId, Epoch, GroupIndex, MemberSet};
+use crate::ids::{BatchNumber, BucketIndex, CascadeId, Epoch, GroupIndex, MemberIndex, MemberSet};
 
 const BATCH: BatchNumber = BatchNumber(5);
 
@@ -142,4 +145,57 @@ fn certificate_without_a_quorum_is_rejected() {
     let output = CertifiedOutput::new(&[(1, 1)], 2);
     let result = output.verify_page(output.get_page(1, 0).unwrap(), 1, 0);
     assert_eq!(result, Err(PageError::InvalidCertificate(BATCH)));
+}
+
+const SHARD_QUERY: ShardQuery =
+    ShardQuery { bucket: BucketIndex(0), batch: BATCH, part_index: 0, wait_ms: 0 };
+
+/// Passes the shards of `pages` from each member to a decoder, after `alter`. Returns the number of
+/// shards after which it had the pages.
+fn count_required_shards(
+    output: &CertifiedOutput,
+    pages: &[Page],
+    alter: impl Fn(MemberIndex, &mut PartShard),
+) -> Option<usize> {
+    let (committee, mut decoder) = (&output.committee, PartDecoder::new(SHARD_QUERY));
+    let index = committee.members().iter().position(|member| {
+        let mut shard = PartShard::encode(committee, member, pages.to_vec()).unwrap();
+        alter(member, &mut shard);
+        let Some(decoded) = decoder.insert_shard(committee, member, shard) else { return false };
+        assert!(decoded.iter().map(|page| page.page()).eq(pages));
+        true
+    });
+    index.map(|index| index + 1)
+}
+
+#[test]
+fn part_decodes_from_a_quorum_of_shards_whatever_one_member_sends() {
+    let output = CertifiedOutput::new(&[(0, PAGE_ENTRY_COUNT + 1)], 3);
+    let pages = [0, 1].map(|index| output.get_page(0, index).unwrap());
+    assert_eq!(count_required_shards(&output, &pages, |_, _| {}), Some(3));
+    let alterations: [fn(&mut PartShard); 5] = [
+        |reply| reply.shard = reply.shard.iter().map(|byte| !byte).collect(),
+        |reply| reply.shard.truncate(64),
+        |reply| reply.summary.length = u32::MAX,
+        |reply| reply.certificate.statement.packet_count += 1,
+        |reply| reply.certificate.statement.position.number = BATCH.next(),
+    ];
+    for alteration in alterations {
+        let alter = |member, reply: &mut PartShard| {
+            if member == MemberIndex(0) {
+                alteration(reply);
+            }
+        };
+        assert_eq!(count_required_shards(&output, &pages, alter), Some(4));
+    }
+}
+
+#[test]
+fn part_with_an_altered_or_missing_page_is_refused_even_from_all_members() {
+    let output = CertifiedOutput::new(&[(0, PAGE_ENTRY_COUNT + 1)], 3);
+    let [first, last] = [0, 1].map(|index| output.get_page(0, index).unwrap());
+    let altered = Page { entries: build_entries(0, 1).into(), ..last.clone() };
+    for pages in [vec![first.clone()], vec![last], vec![first, altered]] {
+        assert_eq!(count_required_shards(&output, &pages, |_, _| {}), None);
+    }
 }

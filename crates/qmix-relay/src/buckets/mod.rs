@@ -28,6 +28,7 @@ mod replies;
 mod retention;
 mod routes;
 mod running_operations;
+mod shards;
 mod shortage;
 mod skipped;
 mod state;
@@ -68,6 +69,7 @@ use outputs::{OutputDirectory, OutputFile};
 use replies::Replies;
 use retention::RetainedFiles;
 use running_operations::RunningOperations;
+use shards::ShardCache;
 use shortage::ShortageMarker;
 use state::State;
 
@@ -155,6 +157,7 @@ pub struct BucketStore {
     backlog: Backlog,
     archive: Option<Archive>,
     replies: Replies,
+    shard_cache: ShardCache,
     /// The reads of output, retained and reply files.
     file_reads: Arc<RunningOperations>,
     state: Mutex<State>,
@@ -235,6 +238,7 @@ impl BucketStore {
             backlog,
             archive,
             replies: Replies::new(path.join("replies"), signer)?,
+            shard_cache: ShardCache::new(member),
             state: Mutex::new(State { is_snapshot_pending, ..State::new(snapshot.floors.clone()) }),
             acknowledgements: Mutex::new(acknowledgements),
             latest_certificate: watch::Sender::default(),

@@ -64,13 +64,8 @@ impl BucketStore {
         query: ReadQuery,
     ) -> Result<(ReadReply, ReadSlot)> {
         let get_floor = || self.lock_state().floors.get(query.bucket);
-        if query.batch > get_floor() {
-            let mut served_batch = self.served_batch.subscribe();
-            let arrival = served_batch.wait_for(|&served| served >= query.batch);
-            let wait = Duration::from_millis(query.wait_ms.min(MAX_WAIT_MS).into());
-            if tokio::time::timeout(wait, arrival).await.is_err() {
-                return Ok((ReadReply::Pages(Vec::new()), None));
-            }
+        if query.batch > get_floor() && !self.wait_until_served(query.batch, query.wait_ms).await {
+            return Ok((ReadReply::Pages(Vec::new()), None));
         }
         // A refill may end during the search.
         let refilled_batch = self.find_unrefillable_batch(&query);
@@ -121,6 +116,14 @@ impl BucketStore {
         let next_batch = self.run_in_pool(&self.read_threads, find).await?;
         let end_batch = next_batch.and_then(BatchNumber::previous).unwrap_or(last_batch);
         Ok((ReadReply::DeletedThrough(end_batch.clamp(query.batch, last_batch)), None))
+    }
+
+    /// Returns false if `batch` is still not served after `wait_ms`, or after [`MAX_WAIT_MS`].
+    pub(super) async fn wait_until_served(&self, batch: BatchNumber, wait_ms: u32) -> bool {
+        let mut served_batch = self.served_batch.subscribe();
+        let arrival = served_batch.wait_for(|&served| served >= batch);
+        let wait = Duration::from_millis(wait_ms.min(MAX_WAIT_MS).into());
+        tokio::time::timeout(wait, arrival).await.is_ok()
     }
 
     /// Returns the first batch from `first_batch` on of which some tier has a page of `bucket`.

@@ -67,6 +67,10 @@ impl BucketStore {
                 self.record_outcome("reading pages", Ok(()));
                 return Ok((encode(&reply), slot));
             }
+            "shard" => {
+                let reply = self.read_shard(decode_request(body)?).await;
+                return reply.map_err(|error| self.hide_error("reading pages", error));
+            }
             "certificate" => Ok(encode(&self.wait_for_certificate(decode_request(body)?).await)),
             "acknowledge" => {
                 let acknowledgements: Vec<Acknowledgement> = decode_request(body)?;

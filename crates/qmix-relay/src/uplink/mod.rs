@@ -25,6 +25,9 @@ pub use pacing::pace_socket;
 
 /// Unused capacity is kept for this long, which compensates for late timers.
 const BURST_DURATION: Duration = Duration::from_millis(10);
+/// Newsrooms all download a batch at once. So [`TrafficClass::Download`] keeps the share that it did not
+/// use, up to this much of the link's time, and goes first until that is spent.
+const DOWNLOAD_BURST_DURATION: Duration = Duration::from_millis(500);
 /// The bytes of UDP payload for each byte of messages, with QUIC's headers at an MTU of 1,500.
 const DATAGRAM_BYTES_FACTOR: f64 = 1.03;
 
@@ -81,6 +84,8 @@ struct Scheduler {
     queues: VecDeque<Weak<dyn TrafficQueue>>,
     /// For each class, the bytes per weight by which it is ahead of the last released item.
     leads: [f64; TrafficClass::ALL.len()],
+    /// The lower bounds of `leads`. A negative lead is a share that the class has kept.
+    min_leads: [f64; TrafficClass::ALL.len()],
 }
 
 impl Scheduler {
@@ -96,9 +101,12 @@ impl Scheduler {
             })
         })?;
         self.queues.make_contiguous()[index..].rotate_left(1);
-        let (cost, elapsed) = (byte_count * class.get_cost_factor(), self.leads[class as usize]);
-        self.leads = self.leads.map(|lead| (lead - elapsed).max(0.0));
-        self.leads[class as usize] = cost as f64 / class.get_weight();
+        let (cost, elapsed) =
+            (byte_count * class.get_cost_factor(), self.leads[class as usize].max(0.0));
+        for (lead, min_lead) in self.leads.iter_mut().zip(self.min_leads) {
+            *lead = (*lead - elapsed).max(min_lead);
+        }
+        self.leads[class as usize] += cost as f64 / class.get_weight();
         Some(cost)
     }
 }
@@ -106,6 +114,9 @@ impl Scheduler {
 impl Uplink {
     pub fn new(bandwidth_mbit: NonZeroU32) -> Self {
         let max_rate = compute_payload_rate(bandwidth_mbit.get());
+        let (mut scheduler, class) = (Scheduler::default(), TrafficClass::Download);
+        scheduler.min_leads[class as usize] =
+            -max_rate * DOWNLOAD_BURST_DURATION.as_secs_f64() / class.get_weight();
         let uplink = Self {
             max_rate,
             readiness: Arc::default(),
@@ -113,7 +124,7 @@ impl Uplink {
             datagram_limit: ByteRateLimit::new(DATAGRAM_BYTES_FACTOR * max_rate, BURST_DURATION)
                 .into(),
             downloads: Arc::default(),
-            scheduler: Mutex::default(),
+            scheduler: Mutex::new(scheduler),
         };
         uplink.register_queue(&uplink.downloads);
         uplink
@@ -176,6 +187,25 @@ mod tests {
             let length = self.item_lengths.lock()[class as usize]?;
             self.released_bytes.lock()[class as usize] += length;
             Some(length)
+        }
+    }
+
+    #[test]
+    fn downloads_keep_their_unused_share_for_one_burst() {
+        let (uplink, queue) = (Uplink::new(NonZeroU32::MIN), Arc::new(BusyQueue::default()));
+        uplink.register_queue(&queue);
+        let send_bytes = |item_lengths, byte_count: usize| {
+            *queue.item_lengths.lock() = item_lengths;
+            (0..byte_count / 10).for_each(|_| _ = uplink.scheduler.lock().release_item());
+            std::mem::take(&mut *queue.released_bytes.lock())
+        };
+        let max_burst_bytes = (uplink.max_rate * DOWNLOAD_BURST_DURATION.as_secs_f64()) as usize;
+        for (batch_bytes, burst_bytes) in [(80_000, 15_000), (8_000_000, max_burst_bytes)] {
+            send_bytes([Some(10), None, None], batch_bytes);
+            let [batch_bytes, ..] = send_bytes([Some(10), Some(10), None], burst_bytes);
+            assert!(batch_bytes <= 20, "{batch_bytes}");
+            let [batch_bytes, ..] = send_bytes([Some(10), Some(10), None], 9500);
+            assert!(batch_bytes.abs_diff(8000) <= 50, "{batch_bytes}");
         }
     }
 

@@ -11,10 +11,9 @@ use qmix_crypto::{
 use qmix_protocol::blob::Blob;
 use qmix_protocol::certificate::BatchStatement;
 use qmix_protocol::committee::Committee;
-use qmix_protocol::{BatchNumber, Epoch, Time};
+use qmix_protocol::{BatchNumber, Epoch, MemberIndex, Time};
 
 use crate::simulator::deployment::{Deployment, build_seal_context};
-use crate::simulator::disk::Disk;
 use crate::simulator::node::Node;
 use crate::simulator::plan::Plan;
 use crate::simulator::sources::build_tip_body;
@@ -52,7 +51,7 @@ impl Tip {
 }
 
 pub struct Deliveries {
-    exit_committee: Arc<Committee>,
+    pub exit_committee: Arc<Committee>,
     mailbox: MailboxSecret,
     min_batch_size: u32,
     heal_time: Time,
@@ -66,6 +65,8 @@ pub struct Deliveries {
     outputs: BTreeMap<(BatchNumber, Digest), Blob>,
     /// The inbox reads batches in order.
     opened_batch: BatchNumber,
+    /// When each member first had both the output and a certificate of a batch.
+    serving_times: BTreeMap<BatchNumber, BTreeMap<MemberIndex, Time>>,
 }
 
 impl Deliveries {
@@ -82,6 +83,7 @@ impl Deliveries {
             statements: BTreeMap::new(),
             outputs: BTreeMap::new(),
             opened_batch: BatchNumber::CEREMONY,
+            serving_times: BTreeMap::new(),
         }
     }
 
@@ -118,7 +120,11 @@ impl Deliveries {
 
     /// Opens each batch once some stores hold its certificate and its output, as stores refill each
     /// other.
-    pub fn read_store(&mut self, now: Time, disk: &Disk) -> Result<()> {
+    pub fn read_store(&mut self, now: Time, node: &Node) -> Result<()> {
+        let disk = &node.disk;
+        for batch in disk.outputs.keys().filter(|batch| disk.certificates.contains_key(batch)) {
+            self.serving_times.entry(*batch).or_default().entry(node.peer.member).or_insert(now);
+        }
         for (&batch, certificate) in disk.certificates.range(self.opened_batch.next()..) {
             let is_valid = self.exit_committee.verify_certificate(certificate).is_some();
             ensure!(is_valid, "the published certificate of batch {batch} is invalid");
@@ -185,8 +191,17 @@ impl Deliveries {
         Ok(last_batch)
     }
 
-    pub fn get_delivery_time(&self, tip_id: TipId) -> Option<Time> {
-        Some(self.tips.get(&tip_id)?.delivery?.time)
+    pub fn get_delivery_batch(&self, tip_id: TipId) -> Option<BatchNumber> {
+        Some(self.tips.get(&tip_id)?.delivery?.batch)
+    }
+
+    /// Yields each batch with its packet count and the ascending times from which members serve it.
+    pub fn iter_served_batches(&self) -> impl Iterator<Item = (BatchNumber, u32, Vec<Time>)> {
+        self.serving_times.iter().filter_map(|(batch, times)| {
+            let mut times = Vec::from_iter(times.values().copied());
+            times.sort();
+            Some((*batch, self.statements.get(batch)?.packet_count, times))
+        })
     }
 
     pub fn are_saved_tips_delivered(&self) -> bool {

@@ -1,11 +1,11 @@
 //! The sources and newsrooms of a scenario. One source stands for `scale` consecutive tips.
 
 use anyhow::Result;
-use qmix_client::buckets::MIN_HEDGE_DELAY;
 use qmix_protocol::Time;
 use qmix_protocol::api::Receipt;
 use qmix_source_core::{Saved, SendError};
 
+use super::downloads::{are_downloads_settled, compute_download_times};
 use super::faults::Faults;
 use super::sources::Sources;
 use super::{to_load_seconds, to_time};
@@ -14,9 +14,6 @@ use crate::scenario::Scenario;
 use crate::simulator::sources::build_tip_id;
 use crate::simulator::world::World;
 use crate::workload::Workload;
-
-/// The link delays from an exit certificate to the inbox: a long poll's reply and one request.
-const DOWNLOAD_DELAY_COUNT: u32 = 3;
 
 pub struct Load<'a> {
     scenario: &'a Scenario,
@@ -39,6 +36,7 @@ impl<'a> Load<'a> {
         self.get_start_time(self.sources.count_sources()).is_none()
             && self.sources.are_finished()
             && world.checker.deliveries.are_saved_tips_delivered()
+            && are_downloads_settled(world)
     }
 
     pub fn poll(&mut self, world: &mut World, faults: &Faults) -> Result<()> {
@@ -55,11 +53,7 @@ impl<'a> Load<'a> {
     /// Returns the history of every tip that a source stands for. The simulator's own checker has
     /// compared the contents, so the events name none.
     pub fn iter_events(&self, world: &World) -> impl Iterator<Item = Event> {
-        // A faulty exit member can make its newsrooms wait for their hedge, whatever else it does.
-        let exit_group = u32::from(self.scenario.topology.groups_per_cascade) - 1;
-        let is_hedged = self.scenario.faults.iter().any(|fault| fault.group.contains(exit_group));
-        let download_time =
-            world.plan.max_link_delay * DOWNLOAD_DELAY_COUNT + MIN_HEDGE_DELAY * is_hedged.into();
+        let download_times = compute_download_times(self.scenario, world, self.scale);
         let list_events = move |tip: u64| {
             let index = (tip / self.scale) as usize;
             let ((end_time, result), planned) =
@@ -67,11 +61,11 @@ impl<'a> Load<'a> {
             let (source, mailbox) = (planned.source, planned.mailbox);
             let time = to_load_seconds(self.get_start_time(index)?);
             let submit = Event::Submit { time, tip, source, mailbox, sha256: String::new() };
-            let delivery =
-                world.checker.deliveries.get_delivery_time(build_tip_id(index)).map(|time| {
-                    let time = to_load_seconds(time + download_time);
-                    Event::Delivery { time, tip: Some(tip), mailbox, sha256: String::new() }
-                });
+            let batch = world.checker.deliveries.get_delivery_batch(build_tip_id(index));
+            let delivery = batch.and_then(|batch| download_times.get(&batch)).map(|&time| {
+                let time = to_load_seconds(time);
+                Event::Delivery { time, tip: Some(tip), mailbox, sha256: String::new() }
+            });
             Some([submit, self.build_outcome(tip, *end_time, result)].into_iter().chain(delivery))
         };
         (0..self.workload.tip_count()).filter_map(list_events).flatten()

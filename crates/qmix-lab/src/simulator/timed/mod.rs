@@ -1,5 +1,6 @@
 //! Runs a scenario file on modelled hardware, and reports as a run of real relays does.
 
+mod downloads;
 mod faults;
 mod load;
 mod sources;

@@ -37,6 +37,7 @@ use crate::https::server::{Server, ServerLimits};
 use crate::https::spool::ResponseSpool;
 use crate::net::listener::bind_listener;
 use crate::storage::Volume;
+use crate::uplink::Uplink;
 
 pub const CASCADE: CascadeId = CascadeId(3);
 pub const NETWORK: Digest = Digest([9; 32]);
@@ -84,6 +85,7 @@ pub enum Behavior {
     /// Serves one batch of each request.
     Truncate,
     DropAcknowledgements,
+    WithholdShards,
     Delay(Duration),
     /// Delays a page by the whole time, also after a long poll, and any other reply by up to 600 ms.
     DelayReply(Duration),
@@ -99,12 +101,14 @@ pub struct Member {
     /// Signals each stop of `store`, which fails the requests that hold it.
     stops: watch::Sender<()>,
     pub behavior: Mutex<Behavior>,
+    is_store_shared: AtomicBool,
     pub is_disk_full: AtomicBool,
     /// `None` is unlimited.
     pub free_bytes: Mutex<Option<u64>>,
     pub read_count: AtomicUsize,
     /// Like `read_count`, without the long polls and prefetches for a future batch.
     pub due_read_count: AtomicUsize,
+    pub shard_request_count: AtomicUsize,
     /// The highest batch of any read.
     pub last_read_batch: AtomicU64,
 }
@@ -151,8 +155,13 @@ async fn build_response(
         query.batch_count = if behavior == Behavior::Truncate { 1 } else { query.batch_count };
         body = encode(&query).into();
     }
+    member.shard_request_count.fetch_add((operation == "shard").into(), Ordering::Relaxed);
     match (behavior, operation.as_str()) {
-        (Behavior::Stall, _) => std::future::pending().await,
+        (Behavior::Stall, _) | (Behavior::WithholdShards, "shard") => std::future::pending().await,
+        // The store of another member has only that member's shards.
+        (_, "shard") if member.is_store_shared.load(Ordering::Relaxed) => {
+            return Err((StatusCode::NOT_FOUND, String::new()));
+        }
         (Behavior::Delay(delay), _) => sleep(delay).await,
         (Behavior::Stale, "read") => return Ok(encode(&ReadReply::Pages(Vec::new()))),
         (Behavior::Stale, "certificate") => return Ok(encode(&None::<BatchCertificate>)),
@@ -187,6 +196,13 @@ async fn build_response(
         page.entries = entries.split_off(start).into();
     }
     Ok(encode(&ReadReply::Pages(pages)))
+}
+
+/// How clients reach the members.
+pub struct Links {
+    pub listen_address: &'static str,
+    pub hosts: [String; MEMBER_COUNT],
+    pub uplinks: [Arc<Uplink>; MEMBER_COUNT],
 }
 
 pub struct Group {
@@ -255,12 +271,20 @@ impl Group {
 
     /// Starts the servers, but no store.
     pub fn prepare(mailbox_count: usize) -> Self {
+        let hosts = std::array::from_fn(|_| "127.0.0.1".into());
+        let uplinks = std::array::from_fn(|_| Uplink::start_unlimited());
+        let links = Links { listen_address: "127.0.0.1:0", hosts, uplinks };
+        Self::prepare_with_links(mailbox_count, &links)
+    }
+
+    pub fn prepare_with_links(mailbox_count: usize, links: &Links) -> Self {
         let (mut servers, mut members, mut relays) = (JoinSet::new(), vec![], vec![]);
         let secrets: Vec<_> =
             ALL_MEMBERS.map(|member| IdentitySecret::from_seed([member as u8; 32])).collect();
         for (index, secret) in secrets.iter().enumerate() {
-            let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
-            let address = listener.local_addr().unwrap().to_string();
+            let listener = bind_listener(links.listen_address.parse().unwrap()).unwrap();
+            let address =
+                format!("{}:{}", links.hosts[index], listener.local_addr().unwrap().port());
             let member = Arc::new(Member::default());
             let path = format!("/v1/cascades/{CASCADE}/buckets/{{operation}}");
             // The frames that close an idle connection would count as received bytes in a slow run.
@@ -278,7 +302,7 @@ impl Group {
                 spool: ResponseSpool::new(std::env::temp_dir(), limits.max_unsent_memory_bytes)
                     .unwrap(),
                 metrics: Arc::default(),
-                uplink: crate::uplink::Uplink::start_unlimited(),
+                uplink: links.uplinks[index].clone(),
             };
             servers.spawn(server.serve_clients(listener));
             members.push(member);
@@ -380,7 +404,10 @@ impl Group {
     pub fn start_shared_store(&mut self) {
         self.start_store(0);
         let store = self.get_store(0);
-        self.members.iter().for_each(|member| *member.store.lock().unwrap() = Some(store.clone()));
+        for member in &self.members {
+            *member.store.lock().unwrap() = Some(store.clone());
+            member.is_store_shared.store(true, Ordering::Relaxed);
+        }
     }
 
     pub fn get_store(&self, member: usize) -> Arc<BucketStore> {
