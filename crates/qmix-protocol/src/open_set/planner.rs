@@ -21,6 +21,8 @@ pub const CALM_PERIOD: Duration = Duration::from_secs(120);
 /// The time from a rise of the load until an opened cascade takes packets.
 const FORECAST_HORIZON: Duration = Duration::from_secs(6);
 const SLOPE_WINDOW: Duration = Duration::from_secs(2);
+/// A rise by up to this factor within [`SLOPE_WINDOW`] may be noise, which extrapolation would triple.
+const NOISE_FACTOR: f64 = 1.25;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 /// No cascade closes, and no active one returns to the set, sooner after a change of the set.
 pub(super) const SETTLING_TIME: Duration = Duration::from_secs(10);
@@ -46,6 +48,13 @@ pub(super) struct Observation {
     /// The time since a cascade entered or left the set, or began to close.
     pub membership_age: Duration,
     pub interval_age: Duration,
+}
+
+impl Observation {
+    /// Returns the number of cascades that are open at any load.
+    fn get_min_count(&self) -> usize {
+        self.pinned_count.max(MIN_OPEN_COUNT)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,14 +102,18 @@ impl Planner {
     fn forecast_load(&self, now: Time, load: f64) -> f64 {
         let earlier = self.samples.iter().rfind(|&&(time, _)| now.since(time) >= SLOPE_WINDOW);
         let rise = earlier.map_or(0.0, |&(time, earlier_load)| {
-            (load - earlier_load) * FORECAST_HORIZON.div_duration_f64(now.since(time))
+            (load - NOISE_FACTOR * earlier_load)
+                * FORECAST_HORIZON.div_duration_f64(now.since(time))
         });
         load + rise.clamp(0.0, load)
     }
 
     fn compute_open_count(&self, now: Time, observation: &Observation) -> usize {
         let &Observation { load, capacity, cascade_rate, open_count, .. } = observation;
-        let forecast = self.forecast_load(now, load);
+        // The rise that a shorter page interval causes ends by itself.
+        let may_be_shortened =
+            observation.interval_age < SETTLING_TIME && open_count <= observation.get_min_count();
+        let forecast = if may_be_shortened { load } else { self.forecast_load(now, load) };
         if forecast > OPENING_UTILIZATION * capacity {
             let missing_capacity = forecast / TARGET_UTILIZATION - capacity;
             return open_count.saturating_add((missing_capacity / cascade_rate).ceil() as usize);
@@ -115,7 +128,7 @@ impl Planner {
     fn compute_page_interval(&self, now: Time, observation: &Observation) -> Option<u32> {
         let &Observation { load, open_count, page_interval_ms, directory_interval_ms, .. } =
             observation;
-        let min_count = observation.pinned_count.max(MIN_OPEN_COUNT);
+        let min_count = observation.get_min_count();
         let min_capacity = observation.cascade_rate * min_count as f64;
         let current_ms = f64::from(page_interval_ms.unwrap_or(0).max(directory_interval_ms));
         let round_up = |milliseconds: f64| {

@@ -148,6 +148,7 @@ impl OpenSetTracker {
             let reports = self.survey.get_reports(now, cascade);
             is_current |= reports.has_honest_report(|summary| summary.hears_half);
             is_advertised |= reports.has_honest_report(|summary| summary.is_advertised);
+            self.ever_ready_cascades.extend(reports.is_ready().then_some(cascade.id));
         }
         // At the start, the coordinators get the time to connect.
         let has_contact = is_current || now.since(self.start_time) < 2 * REPORT_LIFETIME;
@@ -273,7 +274,9 @@ impl OpenSetTracker {
             base: self.set.get_rank(),
             open_count: plan.open_count.min(groups.len()) as u32,
             page_interval_ms: plan.page_interval_ms,
-            is_renewal_due: now.since(self.adoption_time) >= RENEWAL_INTERVAL,
+            // The initial set would change abruptly with the directory.
+            is_renewal_due: self.set.sequence == 0
+                || now.since(self.adoption_time) >= RENEWAL_INTERVAL,
             conditions,
         }
     }
