@@ -291,6 +291,8 @@ pub struct TimelineRow {
     pub offered: u64,
     pub saved: u64,
     pub delivered: u64,
+    /// The number of cascades that issued a receipt for a tip in this second.
+    pub open_cascades: usize,
     pub receipt_seconds: Percentiles,
     pub end_to_end_seconds: Percentiles,
 }

@@ -7,6 +7,7 @@ mod adversary;
 mod censor;
 mod corrupt_mailbox;
 mod equivocate;
+mod false_report;
 mod false_timeout;
 mod flood;
 pub(crate) mod forgery;
@@ -109,8 +110,9 @@ impl Controller {
         censor::censor_health(self, address, health_list).await
     }
 
-    pub fn wrap_router(self: &Arc<Self>, router: Router, _: &RelayHandle) -> Router {
+    pub fn wrap_router(self: &Arc<Self>, router: Router, relay: &RelayHandle) -> Router {
         router
+            .layer(from_fn_with_state((self.clone(), relay.clone()), false_report::falsify_report))
             .layer(from_fn_with_state(self.clone(), censor::censor_request))
             .layer(from_fn_with_state(self.clone(), corrupt_mailbox::corrupt_reply))
     }

@@ -1,6 +1,6 @@
 //! Per-tip checks and the statistics over all tips.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::batches::{Batches, EntryBatches};
 use super::{TipState, Violations};
@@ -29,6 +29,7 @@ pub(super) struct Summary<'a> {
 struct Second {
     offered: u64,
     delivered: u64,
+    saving_cascades: BTreeSet<u32>,
     receipt_latencies: Vec<f32>,
     end_to_end_latencies: Vec<f32>,
 }
@@ -107,6 +108,7 @@ impl<'a> Summary<'a> {
         let name =
             || format!("tip {tip}, saved at {receipt_time} s in cascade {},", position.cascade);
         self.tips.saved += 1;
+        self.get_second(receipt_time).saving_cascades.insert(position.cascade);
         self.get_second(submit_time).receipt_latencies.push(receipt_time - submit_time);
         if let Some(number) = self.entry_batches.find_omitting_batch(receipt_time, position) {
             violations.add(ViolationKind::LateInclusion, || {
@@ -200,6 +202,7 @@ impl<'a> Summary<'a> {
                 offered: samples.offered,
                 saved: samples.receipt_latencies.len() as u64,
                 delivered: samples.delivered,
+                open_cascades: samples.saving_cascades.len(),
                 receipt_seconds: Percentiles::compute(&mut samples.receipt_latencies),
                 end_to_end_seconds: Percentiles::compute(&mut samples.end_to_end_latencies),
             });

@@ -173,6 +173,7 @@ impl Placement {
         let spec = NetworkSpec {
             seed: hash_value("qmix/lab/network", &scenario.seed),
             cascade_count: topology.cascades,
+            reserve_count: topology.reserve_cascades,
             group_count: topology.groups_per_cascade,
             group_size: topology.group_size,
             mailbox_count: traffic.mailboxes,

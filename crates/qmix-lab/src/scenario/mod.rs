@@ -55,6 +55,8 @@ fn get_default_drain_timeout() -> f64 {
 #[serde(default, deny_unknown_fields)]
 pub struct Topology {
     pub cascades: u32,
+    /// The last this many of `cascades` are in reserve.
+    pub reserve_cascades: u32,
     pub groups_per_cascade: u8,
     pub group_size: u8,
     /// Gives each exit member an archive, which takes what exceeds this size in a bucket.
@@ -67,6 +69,7 @@ impl Default for Topology {
     fn default() -> Self {
         Self {
             cascades: 1,
+            reserve_cascades: 0,
             groups_per_cascade: 3,
             group_size: 7,
             bucket_quota_bytes: None,
@@ -291,6 +294,12 @@ impl Scenario {
         ] {
             ensure!(count > 0, "{name} is 0 and must be at least 1");
         }
+        ensure!(
+            topology.reserve_cascades < topology.cascades,
+            "reserve_cascades {} must be below cascades {}",
+            topology.reserve_cascades,
+            topology.cascades
+        );
         network.validate(topology)?;
         ensure!(
             [1, traffic.tip_bytes[0], traffic.tip_bytes[1], MAX_TIP_BYTES].is_sorted(),

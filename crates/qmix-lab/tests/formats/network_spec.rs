@@ -17,6 +17,7 @@ pub fn build_spec() -> NetworkSpec {
     NetworkSpec {
         seed: Digest([1; 32]),
         cascade_count: 1,
+        reserve_count: 0,
         group_count: 2,
         group_size: 4,
         mailbox_count: 1,

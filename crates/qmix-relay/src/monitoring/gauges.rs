@@ -5,6 +5,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use qmix_protocol::CascadeId;
 use qmix_protocol::api::{MemberStatus, RefusalReason};
 use qmix_protocol::directory::{CascadeState, Directory};
+use qmix_protocol::open_set::CascadeLoad;
 
 use super::{MemberDetails, RelayStatus};
 use crate::metrics::{Labels, Metrics};
@@ -22,6 +23,16 @@ const MEMBER_GAUGES: &[MemberGauge] = &[
         let reason = m.status.refusal.as_ref().map(|refusal| &refusal.reason);
         Some(reason.is_some_and(|reason| *reason != RefusalReason::Inactive).into())
     }),
+    ("open_cascades", "The number of cascades in the open set",
+        |m| Some(m.open_set.as_ref()?.cascades.len() as u64)),
+    ("in_open_set", "1 if the open set has this cascade",
+        |m| Some(m.open_set.as_ref()?.cascades.contains(&m.status.cascade).into())),
+    ("open_set_sequence", "The sequence number of the open set",
+        |m| Some(m.open_set.as_ref()?.sequence)),
+    ("page_interval_ms", "The page interval of the open set, or 0 for the directory's",
+        |m| Some(m.open_set.as_ref()?.page_interval_ms.unwrap_or(0).into())),
+    ("offered_rate", "Packets per second that sources offer to the cascade, refused ones included",
+        |m| Some(CascadeLoad::from_admission(m.status.load?).offered_rate.into())),
     ("failed_links", "Peers without a connection", |m| Some(m.link_failures.len() as u64)),
     ("unreachable_members", "Silent members of the group",
         |m| Some(m.status.unreachable_members.len() as u64)),

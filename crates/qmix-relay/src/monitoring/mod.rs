@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use qmix_client::source::get_unix_minute;
 use qmix_crypto::Digest;
 use qmix_protocol::api::MemberStatus;
+use qmix_protocol::open_set::OpenSet;
 use qmix_protocol::{CascadeId, Peer};
 use serde::{Deserialize, Serialize};
 
@@ -77,6 +78,8 @@ pub struct MemberDetails {
     /// The peers for which data has recently waited for over 5 s.
     #[serde(default)]
     pub backlogged_peers: Vec<Peer>,
+    /// The set that an entry member confirms to sources.
+    pub open_set: Option<OpenSet>,
     /// Present in an exit group.
     pub buckets: Option<BucketStatus>,
 }
@@ -100,8 +103,10 @@ impl RelayHandle {
             let mut status = MemberStatus::clone(&member.get_status());
             // The member's snapshot may predate that version.
             status.limit_drain_to_version(directory_version);
+            let view = status.open_set.take().filter(|view| view.is_current);
             MemberDetails {
                 status,
+                open_set: view.map(|view| OpenSet::clone(&view.set)),
                 link_failures: member.transport.list_failures(),
                 backlogged_peers: member.transport.list_backlogged_peers(),
                 buckets: member.buckets.as_ref().map(|buckets| buckets.get_status()),

@@ -12,8 +12,8 @@ use anyhow::{Result, bail};
 use qmix_client::config::ClientConfig;
 use qmix_client::connection::{Connection, format_health_path};
 use qmix_client::directory::load_directory;
-use qmix_protocol::api::Health;
-use qmix_protocol::directory::{Cascade, Directory, RelayDescriptor};
+use qmix_protocol::api::{Health, RefusalReason};
+use qmix_protocol::directory::{Cascade, CascadeState, Directory, RelayDescriptor};
 use tokio::time::{Instant, sleep, timeout};
 
 pub use network::{LinkSpec, MemberLink, NetworkSpec, RelayId, get_mailbox_name};
@@ -64,7 +64,8 @@ impl Devnet {
     }
 }
 
-/// Waits up to [`READY_TIMEOUT`] until the entry group of every cascade accepts packets.
+/// Waits up to [`READY_TIMEOUT`] until the entry group of every cascade accepts packets, or is
+/// a reserve that is ready to open.
 pub async fn wait_until_accepting(directory: &Directory) -> Result<()> {
     let deadline = Instant::now() + READY_TIMEOUT;
     for cascade in &directory.cascades {
@@ -101,6 +102,12 @@ async fn check_accepting(cascade: &Cascade, member: &RelayDescriptor) -> Result<
     };
     match timeout(HEALTH_TIMEOUT, request).await?? {
         Health::Accepting { .. } => Ok(()),
+        Health::Refusing(refusal)
+            if (cascade.state, &refusal.reason)
+                == (CascadeState::Reserve, &RefusalReason::Inactive) =>
+        {
+            Ok(())
+        }
         Health::Refusing(refusal) => bail!("{} refuses: {}", member.name, refusal.reason),
     }
 }

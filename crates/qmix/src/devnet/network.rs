@@ -70,6 +70,9 @@ impl RelayId {
 pub struct NetworkSpec {
     pub seed: Digest,
     pub cascade_count: u32,
+    /// The last this many cascades are in reserve.
+    #[serde(default)]
+    pub reserve_count: u32,
     pub group_count: u8,
     pub group_size: u8,
     pub mailbox_count: u32,
@@ -124,6 +127,7 @@ impl NetworkSpec {
         Self {
             seed: Digest(rand::random()),
             cascade_count: 1,
+            reserve_count: 0,
             group_count: 3,
             group_size: 7,
             mailbox_count: 16,
@@ -181,7 +185,10 @@ impl NetworkSpec {
         };
         let build_cascade = |cascade| Cascade {
             id: CascadeId(cascade),
-            state: CascadeState::Active,
+            state: match self.cascade_count - cascade <= self.reserve_count {
+                true => CascadeState::Reserve,
+                false => CascadeState::Active,
+            },
             parameters: self.parameters.clone(),
             groups: (0..self.group_count)
                 .map(|group| self.list_members(cascade, group).map(describe_relay).collect())

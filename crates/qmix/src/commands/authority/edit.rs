@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use qmix_client::files::read_toml;
 use qmix_protocol::CascadeId;
 use qmix_protocol::directory::{Cascade, CascadeState, Parameters};
@@ -22,13 +22,16 @@ pub enum Command {
         newsrooms: PathBuf,
         #[command(flatten)]
         buckets: BucketArguments,
+        /// Put the last COUNT cascades in reserve, so that the network opens them as its load requires
+        #[arg(long, value_name = "COUNT", default_value_t = 0)]
+        reserve_cascades: usize,
         #[command(flatten)]
         cascades: CascadeArguments,
     },
     /// Add, close or retire mailboxes in the draft, or replace their keys
     #[command(subcommand)]
     Mailbox(MailboxCommand),
-    /// Add, activate, drain or remove a cascade in the draft
+    /// Add, activate, reserve, drain or remove a cascade in the draft
     #[command(subcommand)]
     Cascade(CascadeCommand),
     /// Replace a member or change its addresses in the draft
@@ -59,8 +62,13 @@ pub struct CascadeArguments {
 pub enum CascadeCommand {
     /// Add standby cascades
     Add(CascadeArguments),
-    /// Let sources choose a cascade
+    /// Let sources choose a cascade at any load
     Activate { id: u32 },
+    /// Let the network open and close cascades as its load requires
+    Reserve {
+        #[arg(required = true, value_name = "ID")]
+        ids: Vec<u32>,
+    },
     /// Keep a drained cascade ready for a later activation
     Standby {
         id: u32,
@@ -117,8 +125,17 @@ impl Command {
             if is_first { workspace.start_first_draft()? } else { workspace.open_draft()? };
         let mut advice = Vec::new();
         match self {
-            Self::Build { newsrooms, buckets, cascades } => {
+            Self::Build { newsrooms, buckets, reserve_cascades, cascades } => {
                 advice.extend(cascades.add_cascades(&mut draft, CascadeState::Active)?);
+                let cascades = &mut draft.directory.cascades;
+                ensure!(
+                    reserve_cascades < cascades.len(),
+                    "--reserve-cascades {reserve_cascades} leaves none of the {} cascades active",
+                    cascades.len()
+                );
+                for cascade in cascades.iter_mut().rev().take(reserve_cascades) {
+                    cascade.state = CascadeState::Reserve;
+                }
                 advice.extend(
                     MailboxCommand::Import { file: newsrooms, buckets }
                         .apply(workspace, &mut draft.directory)
@@ -133,7 +150,11 @@ impl Command {
             Self::Member(command) => advice.extend(command.apply(&mut draft)?),
         }
         if draft.directory.cascades.iter().all(|cascade| cascade.state != CascadeState::Active) {
-            advice.push("Warning: no cascade is active, so sources cannot send.".into());
+            let effect = match draft.directory.has_reserve_cascade() {
+                true => "newsrooms cannot reply, and sources of release 0.4 cannot send",
+                false => "sources cannot send",
+            };
+            advice.push(format!("Warning: no cascade is active, so {effect}."));
         }
         workspace.save_draft(draft)?;
         Ok(advice)
@@ -207,11 +228,20 @@ impl CascadeCommand {
         match self {
             Self::Add(arguments) => return arguments.add_cascades(draft, CascadeState::Standby),
             Self::Activate { id } => set_state(id, CascadeState::Active)?,
+            Self::Reserve { ids } => {
+                // The first open set lacks the cascade, whereas an existing one closes it in time.
+                let has_open_set =
+                    workspace.published.as_ref().is_some_and(|item| item.has_reserve_cascade());
+                for id in ids {
+                    if !has_open_set {
+                        check_cascade_is_closed(workspace, CascadeId(id)).await?;
+                    }
+                    set_state(id, CascadeState::Reserve)?;
+                }
+            }
             Self::Standby { id, force } => {
                 if !force {
-                    check_standby_transition(workspace, CascadeId(id)).await.with_context(
-                        || format!("a source with an older version could be alone in cascade {id}"),
-                    )?;
+                    check_cascade_is_closed(workspace, CascadeId(id)).await?;
                 }
                 set_state(id, CascadeState::Standby)?
             }
@@ -248,7 +278,12 @@ impl CascadeCommand {
 }
 
 /// Sources leave a standby cascade as soon as they have the version, so it must have closed before.
-async fn check_standby_transition(workspace: &Workspace, id: CascadeId) -> Result<()> {
+async fn check_cascade_is_closed(workspace: &Workspace, id: CascadeId) -> Result<()> {
+    (check_published_state(workspace, id).await)
+        .with_context(|| format!("a source with an older version could be alone in cascade {id}"))
+}
+
+async fn check_published_state(workspace: &Workspace, id: CascadeId) -> Result<()> {
     let Some(published) = &workspace.published else { return Ok(()) };
     let Some(cascade) = published.get_cascade(id) else { return Ok(()) };
     match cascade.state {
@@ -280,10 +315,14 @@ impl MemberCommand {
                     let reason = describe_outdated_descriptor(&file);
                     bail!("cascade {old} has layer_order {order}, and {reason}");
                 }
+                let command = match find_cascade(&mut draft.directory, old)?.state {
+                    CascadeState::Reserve => "reserve",
+                    _ => "activate",
+                };
                 let (new, advice) = authority::replace_member(draft, old, &name, file.relay)?;
                 let steps = format!(
                     "Sign and publish. When `qmix status` shows cascade {new} as healthy, run \
-                     `qmix authority cascade activate {new}` and `qmix authority cascade drain {old}`."
+                     `qmix authority cascade {command} {new}` and `qmix authority cascade drain {old}`."
                 );
                 Ok(advice.into_iter().chain([steps]).collect())
             }

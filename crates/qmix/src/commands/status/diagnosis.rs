@@ -13,6 +13,7 @@ use qmix_protocol::{GroupIndex, MemberIndex, MemberSet, Peer};
 use qmix_relay::buckets;
 use qmix_relay::monitoring::{MemberDetails, RelayStatus};
 
+use super::open_set::OpenSetReport;
 use super::report::ProblemKind::{self, *};
 use super::report::{
     CascadeReport, GroupReport, Health, MemberReport, NetworkReport, Problem, format_bytes,
@@ -54,11 +55,14 @@ pub fn diagnose_network(directory: &Directory, answers: &Answers) -> NetworkRepo
         CascadeReport { cascade: cascade.id, state: cascade.state, is_drained, health, groups }
     };
     let cascades: Vec<_> = directory.cascades.iter().map(diagnose_cascade).collect();
+    let open_set = OpenSetReport::build(directory, answers);
+    let is_open_set_missing = directory.has_reserve_cascade() && open_set.is_none();
     let health = Health::classify(
         cascades.iter().all(|cascade| cascade.health == Health::Down),
-        cascades.iter().any(|cascade| cascade.health != Health::Healthy),
+        is_open_set_missing || cascades.iter().any(|cascade| cascade.health != Health::Healthy),
     );
-    NetworkReport { health, directory_version: directory.version, cascades }
+    let directory_version = directory.version;
+    NetworkReport { health, directory_version, is_open_set_missing, open_set, cascades }
 }
 
 /// Returns whether `cascade` can save no further tip, and 2f+1 exit members have retired its last batch.

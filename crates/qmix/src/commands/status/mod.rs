@@ -2,6 +2,7 @@
 
 mod adaptive_timeout;
 mod diagnosis;
+mod open_set;
 mod report;
 pub mod sizing;
 #[cfg(test)]

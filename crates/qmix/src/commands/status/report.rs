@@ -7,6 +7,8 @@ use qmix_protocol::{BatchNumber, CascadeId, Epoch, GroupIndex, MemberIndex};
 use qmix_relay::monitoring::MachineStatus;
 use serde::Serialize;
 
+use super::open_set::OpenSetReport;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Health {
@@ -94,7 +96,7 @@ impl ProblemKind {
             Self::Alarm => "Read the relay's log.",
             Self::NoQuorum => "Restore the members below. Saved tips wait until then.",
             Self::Ceremony => "Start every member. The ceremony then continues by itself.",
-            Self::Refusing => "Fix the named group. If it is overloaded, activate another cascade.",
+            Self::Refusing => "Fix the named group. If it is overloaded, add a cascade.",
             Self::LaggingMailbox => {
                 "Ask the newsroom to run `qmix newsroom fetch`, or have the authority retire the \
                  mailbox."
@@ -120,6 +122,9 @@ impl Problem {
 pub struct NetworkReport {
     pub health: Health,
     pub directory_version: u64,
+    /// The directory has a reserve cascade, and no entry group confirms an open set.
+    pub is_open_set_missing: bool,
+    pub open_set: Option<OpenSetReport>,
     pub cascades: Vec<CascadeReport>,
 }
 
@@ -170,6 +175,14 @@ impl NetworkReport {
     pub fn format_text(&self, includes_healthy_members: bool) -> String {
         let (health, version) = (self.health.get_label(), self.directory_version);
         let mut lines = vec![format!("network: {health} (directory version {version})")];
+        lines.extend(self.open_set.as_ref().map(OpenSetReport::format_summary));
+        if self.is_open_set_missing {
+            lines.push(
+                "open set: none, because the entry groups do not reach half of each other's public \
+                 ports; only active cascades take tips"
+                    .into(),
+            );
+        }
         for CascadeReport { cascade, state, is_drained, health, groups } in &self.cascades {
             let state =
                 if *is_drained { "drained".into() } else { format!("{state:?}").to_lowercase() };
