@@ -230,7 +230,8 @@ fn silence_opens_nothing(world: &mut World) -> String {
     assert_eq!(world.count_activations(), 0);
     // The control: the word of the authority does open cascades.
     world.publish_state(5, CascadeState::Active);
-    format!("opened {:.1} s after the activation", wait_until_accepting(world, 15.0, &[2, 5]))
+    let seconds = world.run_until(15.0, |world| world.list_accepting().is_superset(&[2, 5].into()));
+    format!("opened {:.1} s after the activation", seconds.expect("cascades 2 and 5 open"))
 }
 
 fn replay_to_restarted_groups_opens_nothing(world: &mut World) -> String {

@@ -94,7 +94,7 @@ enum Event {
     Send { requester: usize, responder: usize, connection: u64, known: Option<ReportSummary> },
     Request(Exchange),
     HoldEnd { responder: usize, hold: u64 },
-    Report(Exchange, MemberReport),
+    Report(Exchange, Box<MemberReport>),
     Step,
 }
 
@@ -290,7 +290,7 @@ impl World {
                     self.respond(*exchange);
                 }
             }
-            Event::Report(exchange, report) => self.deliver_report(exchange, report),
+            Event::Report(exchange, report) => self.deliver_report(exchange, *report),
             Event::Step => {
                 self.schedule(Traffic::STEP, Event::Step);
                 let directory = self.committees.directory.clone();
@@ -351,7 +351,7 @@ impl World {
         match self.get_delay(exchange.responder, exchange.requester).filter(|_| !is_silent) {
             Some(delay) => {
                 let report = node.output.report_source.build_report(&exchange.request);
-                self.schedule(delay, Event::Report(exchange, report));
+                self.schedule(delay, Event::Report(exchange, report.into()));
             }
             None => self.fail_exchange(&exchange),
         }

@@ -49,6 +49,9 @@ struct UpArguments {
     /// The number of cascades [default: 1].
     #[arg(long, value_parser = value_parser!(u32).range(1..=100))]
     cascades: Option<u32>,
+    /// The last this many cascades are in reserve, and open as the load requires [default: 0].
+    #[arg(long)]
+    reserve_cascades: Option<u32>,
     /// The number of groups in each cascade [default: 3].
     #[arg(long, value_parser = value_parser!(u8).range(1..))]
     groups: Option<u8>,
@@ -130,6 +133,7 @@ impl UpArguments {
     fn load_or_create(&self, path: &Path) -> Result<StoredNetwork> {
         let apply_options = |spec: &NetworkSpec| NetworkSpec {
             cascade_count: self.cascades.unwrap_or(spec.cascade_count),
+            reserve_count: self.reserve_cascades.unwrap_or(spec.reserve_count),
             group_count: self.groups.unwrap_or(spec.group_count),
             mailbox_count: self.mailboxes.unwrap_or(spec.mailbox_count),
             links: self.delay_ms.clone().or(spec.links.clone()),
@@ -141,6 +145,12 @@ impl UpArguments {
         };
         if !path.exists() {
             let spec = apply_options(&NetworkSpec::generate_default());
+            let NetworkSpec { reserve_count, cascade_count, .. } = spec;
+            ensure!(
+                reserve_count < cascade_count,
+                "--reserve-cascades {reserve_count} must be below --cascades {cascade_count}, since \
+                 replies need an active cascade"
+            );
             let first_port = spec.reserve_ports()?;
             spec.build_directory(&spec.assign_loopback_addresses(first_port)).validate()?;
             let network = StoredNetwork { format_version: FORMAT_VERSION, first_port, spec };
@@ -166,9 +176,13 @@ impl UpArguments {
 fn format_options(spec: &NetworkSpec) -> String {
     let [min_delay, max_delay] = spec.links.clone().unwrap_or_default().delay_ms;
     format!(
-        "--cascades {} --groups {} --mailboxes {} --delay-ms {min_delay}-{max_delay} \
-         --epoch-seconds {}",
-        spec.cascade_count, spec.group_count, spec.mailbox_count, spec.parameters.epoch_seconds
+        "--cascades {} --reserve-cascades {} --groups {} --mailboxes {} \
+         --delay-ms {min_delay}-{max_delay} --epoch-seconds {}",
+        spec.cascade_count,
+        spec.reserve_count,
+        spec.group_count,
+        spec.mailbox_count,
+        spec.parameters.epoch_seconds
     )
 }
 
