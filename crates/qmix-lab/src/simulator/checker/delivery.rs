@@ -50,6 +50,15 @@ impl Tip {
     }
 }
 
+pub struct OpenedBatch {
+    pub batch: BatchNumber,
+    pub packet_count: u32,
+    /// From this time on, some member has the output and some member a certificate.
+    pub opening_time: Time,
+    /// The ascending times from which single members have both.
+    pub serving_times: Vec<Time>,
+}
+
 pub struct Deliveries {
     pub exit_committee: Arc<Committee>,
     mailbox: MailboxSecret,
@@ -65,6 +74,7 @@ pub struct Deliveries {
     outputs: BTreeMap<(BatchNumber, Digest), Blob>,
     /// The inbox reads batches in order.
     opened_batch: BatchNumber,
+    opening_times: BTreeMap<BatchNumber, Time>,
     /// When each member first had both the output and a certificate of a batch.
     serving_times: BTreeMap<BatchNumber, BTreeMap<MemberIndex, Time>>,
 }
@@ -83,6 +93,7 @@ impl Deliveries {
             statements: BTreeMap::new(),
             outputs: BTreeMap::new(),
             opened_batch: BatchNumber::CEREMONY,
+            opening_times: BTreeMap::new(),
             serving_times: BTreeMap::new(),
         }
     }
@@ -138,6 +149,7 @@ impl Deliveries {
             && let Some(output) = self.outputs.remove(&(batch, statement.output_digest))
         {
             self.opened_batch = batch;
+            self.opening_times.insert(batch, now);
             let epoch = statement.position.epoch;
             if now <= self.heal_time {
                 self.heal_epoch = epoch;
@@ -195,12 +207,13 @@ impl Deliveries {
         Some(self.tips.get(&tip_id)?.delivery?.batch)
     }
 
-    /// Yields each batch with its packet count and the ascending times from which members serve it.
-    pub fn iter_served_batches(&self) -> impl Iterator<Item = (BatchNumber, u32, Vec<Time>)> {
-        self.serving_times.iter().filter_map(|(batch, times)| {
-            let mut times = Vec::from_iter(times.values().copied());
-            times.sort();
-            Some((*batch, self.statements.get(batch)?.packet_count, times))
+    pub fn iter_opened_batches(&self) -> impl Iterator<Item = OpenedBatch> {
+        self.opening_times.iter().map(|(&batch, &opening_time)| {
+            let times = self.serving_times.get(&batch).into_iter().flat_map(BTreeMap::values);
+            let mut serving_times = Vec::from_iter(times.copied());
+            serving_times.sort();
+            let packet_count = self.statements[&batch].packet_count;
+            OpenedBatch { batch, packet_count, opening_time, serving_times }
         })
     }
 

@@ -26,7 +26,7 @@ use super::deployment::Deployment;
 use super::node::Node;
 use super::plan::Plan;
 use super::world::format_peer;
-pub use delivery::Deliveries;
+pub use delivery::{Deliveries, OpenedBatch};
 use handoffs::Ciphertexts;
 use messages::Slot;
 pub use rollback::Rollbacks;

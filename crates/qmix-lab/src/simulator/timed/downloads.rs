@@ -11,14 +11,15 @@ use qmix_protocol::mailbox::{CODED_BATCH_COUNT, LARGE_BATCH_PACKET_COUNT};
 use qmix_protocol::{BatchNumber, Time};
 
 use crate::scenario::Scenario;
+use crate::simulator::checker::OpenedBatch;
 use crate::simulator::world::World;
 
 /// Returns whether no member's shards can still change the result of [`compute_download_times`].
 pub fn are_downloads_settled(world: &World) -> bool {
     let deliveries = &world.checker.deliveries;
-    deliveries.iter_served_batches().all(|(_, _, times)| {
-        times.len() >= deliveries.exit_committee.quorum_size()
-            || world.now > times[0] + SHARD_TIMEOUT
+    deliveries.iter_opened_batches().all(|item| {
+        item.serving_times.len() >= deliveries.exit_committee.quorum_size()
+            || world.now > item.opening_time + SHARD_TIMEOUT
     })
 }
 
@@ -41,12 +42,12 @@ pub fn compute_download_times(
         exit_bandwidths.min().map_or(f64::INFINITY, |mbit| compute_payload_rate(mbit.get()));
     let copy_count = f64::from(MAILBOXES_PER_BUCKET) / quorum_size as f64;
     let (mut last_coded_batch, mut previous_time) = (0, Time(Duration::ZERO));
-    let compute_time = |(batch, packet_count, times): (BatchNumber, u32, Vec<Time>)| {
+    let compute_time = |OpenedBatch { batch, packet_count, opening_time, serving_times }| {
         // A long poll's reply, and one request.
-        let page_time = times[0] + delay * 3 + hedge_delay;
+        let page_time = opening_time + delay * 3 + hedge_delay;
         let time = if batch.0 <= last_coded_batch {
-            let shard_time = times.get(quorum_size - 1).map(|&time| time + delay);
-            let is_timely = |&time: &Time| time <= times[0] + delay + SHARD_TIMEOUT;
+            let shard_time = serving_times.get(quorum_size - 1).map(|&time| time + delay);
+            let is_timely = |&time: &Time| time <= opening_time + delay + SHARD_TIMEOUT;
             shard_time.filter(is_timely).unwrap_or(page_time + SHARD_TIMEOUT)
         } else {
             page_time
@@ -61,5 +62,5 @@ pub fn compute_download_times(
         previous_time = previous_time.max(time);
         (batch, previous_time)
     };
-    deliveries.iter_served_batches().map(compute_time).collect()
+    deliveries.iter_opened_batches().map(compute_time).collect()
 }
