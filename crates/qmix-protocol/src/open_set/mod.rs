@@ -136,9 +136,9 @@ pub struct Rank {
 pub struct OpenSetView {
     /// The set with the highest rank that the member has.
     pub set: Arc<CertifiedOpenSet>,
-    /// Half of all entry groups have recently had no newer set. Otherwise `set` may be obsolete.
+    /// A majority of the entry groups have recently had no newer set. Otherwise `set` may be obsolete.
     pub is_current: bool,
-    /// `set` has the member's cascade, and so have the recent sets of half of all entry groups.
+    /// `set` has the member's cascade, and so have the recent sets of a majority of the entry groups.
     pub is_advertised: bool,
 }
 

@@ -88,9 +88,9 @@ pub struct ReportSummary {
     pub service: Service,
     /// The member asks the entry members of all cascades.
     pub is_surveying: bool,
-    /// It hears quorums of at least half of the entry groups.
-    pub hears_half: bool,
-    /// At least half of the entry groups hold a set with the requester's cascade.
+    /// It hears quorums of a majority of the entry groups.
+    pub hears_majority: bool,
+    /// A majority of the entry groups hold a set with the requester's cascade.
     pub is_advertised: bool,
     /// The signature of the member's vote, for a requester of the same cascade.
     pub vote_signature: Option<Signature>,
@@ -135,7 +135,7 @@ pub struct ReportSource {
     pub service: Service,
     pub load: CascadeLoad,
     pub is_surveying: bool,
-    pub hears_half: bool,
+    pub hears_majority: bool,
     pub advertised_cascades: BTreeSet<CascadeId>,
     pub vote: Option<SignedVote>,
 }
@@ -154,7 +154,7 @@ impl ReportSource {
                 source.set.get_rank(),
                 source.service,
                 source.is_surveying,
-                source.hears_half,
+                source.hears_majority,
                 signature,
             )
         };
@@ -181,7 +181,7 @@ impl ReportSource {
             rank: self.set.get_rank(),
             service: self.service,
             is_surveying: self.is_surveying,
-            hears_half: self.hears_half,
+            hears_majority: self.hears_majority,
             is_advertised: request.cascade.is_some_and(|id| self.advertised_cascades.contains(&id)),
             vote_signature: self.select_vote(request).map(|vote| vote.signature),
         }

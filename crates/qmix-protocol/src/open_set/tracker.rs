@@ -28,6 +28,13 @@ const IDLE_HOLD_MS: u16 = 1000;
 /// The number of earlier sets by which a member interprets the ranks in reports.
 const MAX_RECENT_SET_COUNT: usize = 8;
 
+/// Returns the number of entry groups that a side of a partition needs. If both sides could act, cheaters
+/// who carry certificates across would make them replace each other's cascades for ever. A network of
+/// up to four cascades accepts that risk, so that it can replace a coordinator while half are down.
+fn compute_majority(group_count: usize) -> usize {
+    if group_count <= 4 { group_count.div_ceil(2) } else { group_count / 2 + 1 }
+}
+
 /// The driver keeps one request open to each member of [`Self::list_polled_cascades`], passes the
 /// answers to [`Self::handle_report`], and answers others from the result of [`Self::poll`].
 #[derive(Debug)]
@@ -146,7 +153,7 @@ impl OpenSetTracker {
         let (mut is_current, mut is_advertised) = (false, false);
         for cascade in self.set.iter_coordinators().filter_map(|id| directory.get_cascade(id)) {
             let reports = self.survey.get_reports(now, cascade);
-            is_current |= reports.has_honest_report(|summary| summary.hears_half);
+            is_current |= reports.has_honest_report(|summary| summary.hears_majority);
             is_advertised |= reports.has_honest_report(|summary| summary.is_advertised);
             self.ever_ready_cascades.extend(reports.is_ready().then_some(cascade.id));
         }
@@ -162,7 +169,7 @@ impl OpenSetTracker {
             service,
             load,
             is_surveying: self.survey_start_time.is_some(),
-            hears_half: false,
+            hears_majority: false,
             advertised_cascades: BTreeSet::new(),
             vote: None,
         };
@@ -172,16 +179,18 @@ impl OpenSetTracker {
             let groups = Vec::from_iter(
                 (directory.cascades.iter()).map(|item| (item, survey.get_reports(now, item))),
             );
-            let is_half = |predicate: fn(&GroupReports) -> bool| {
-                2 * groups.iter().filter(|(_, reports)| predicate(reports)).count() >= groups.len()
+            let is_majority = |predicate: fn(&GroupReports) -> bool| {
+                let count = groups.iter().filter(|(_, reports)| predicate(reports)).count();
+                count >= compute_majority(groups.len())
             };
-            source.hears_half = is_half(|reports| reports.has_quorum());
+            source.hears_majority = is_majority(|reports| reports.has_quorum());
             source.advertised_cascades = self.list_advertised(&groups);
-            // Another group votes only if the coordinators are lost to half of the groups.
+            // Another group votes only if the coordinators are lost to a majority of the groups.
             let may_vote = is_coordinator
                 || ((self.set.is_open(own_id) || directory.is_cascade_active(own_id))
-                    && is_half(|reports| reports.has_honest_report(|item| item.is_surveying)));
-            if source.hears_half && may_vote && now.since(survey_start_time) >= REPORT_LIFETIME {
+                    && is_majority(|reports| reports.has_honest_report(|item| item.is_surveying)));
+            if source.hears_majority && may_vote && now.since(survey_start_time) >= REPORT_LIFETIME
+            {
                 let vote = self.build_vote(now, &groups);
                 let signed = previous_vote.filter(|signed| signed.vote == vote);
                 let signed = signed
@@ -200,20 +209,20 @@ impl OpenSetTracker {
         self.survey.insert_report(now, own, summary, load, Some(self.set.clone()));
         let view = OpenSetView {
             set: self.set.clone(),
-            is_current: is_current || source.hears_half,
+            is_current: is_current || source.hears_majority,
             is_advertised: self.set.cascades.contains(&own_id)
                 && (is_advertised || source.advertised_cascades.contains(&own_id)),
         };
         TrackerOutput { report_source: source, view }
     }
 
-    /// Returns the cascades that half of the groups tell sources to draw.
+    /// Returns the cascades that a majority of the groups tell sources to draw.
     fn list_advertised(&self, groups: &[(&Cascade, GroupReports)]) -> BTreeSet<CascadeId> {
         let mut group_counts = BTreeMap::<_, usize>::new();
         for id in groups.iter().flat_map(|(_, reports)| reports.list_advertised(&self.set)) {
             *group_counts.entry(id).or_default() += 1;
         }
-        group_counts.retain(|_, count| 2 * *count >= groups.len());
+        group_counts.retain(|_, count| *count >= compute_majority(groups.len()));
         group_counts.into_keys().collect()
     }
 

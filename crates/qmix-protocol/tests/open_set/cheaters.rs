@@ -62,7 +62,7 @@ impl Cheaters {
         {
             source.set = set.clone();
         }
-        (source.hears_half, source.is_surveying) = (true, true);
+        (source.hears_majority, source.is_surveying) = (true, true);
         source.advertised_cascades = source.set.cascades.iter().copied().collect();
     }
 

@@ -53,6 +53,7 @@ define_scenarios! {
     replay_to_restarted_groups_opens_nothing: Replay, 2;
     isolated_reserve_cascade_stops_accepting: Replay, 1;
     even_partition_heals: Inflate, 2;
+    uneven_partition_heals: Obstruct, 2;
     delayed_set_leaves_no_source_alone_in_a_new_cascade: Inflate, 2;
     few_pages_keep_the_default_interval: Inflate, 2;
     many_pages_fit_beside_the_peak: Obstruct, 2;
@@ -276,11 +277,21 @@ fn isolated_reserve_cascade_stops_accepting(world: &mut World) -> String {
 }
 
 fn even_partition_heals(world: &mut World) -> String {
+    run_partition(world, world.cascades.len() / 2)
+}
+
+fn uneven_partition_heals(world: &mut World) -> String {
+    run_partition(world, world.cascades.len() / 2 + 1)
+}
+
+/// Each side has one coordinator, and the cheaters carry their certificates across.
+fn run_partition(world: &mut World, side_size: usize) -> String {
     run_quiet_load(world);
-    world.partition(1..world.cascades.len() / 2 + 1);
-    world.run_for(25.0);
+    world.partition(1..side_size + 1);
+    world.run_for(15.0);
+    assert_stable(world, 15.0);
     let split_count = world.list_accepting().len();
-    assert!((2..=4).contains(&split_count), "{split_count} cascades accept");
+    assert!((2..=3).contains(&split_count), "{split_count} cascades accept");
     world.partition(0..0);
     let seconds = wait_until_accepting(world, 200.0, &[0, 1]);
     format!("{split_count} open during the partition, healed after {seconds:.0} s")

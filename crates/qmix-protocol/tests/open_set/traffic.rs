@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use qmix_protocol::Time;
 use qmix_protocol::api::AdmissionLoad;
 use qmix_protocol::directory::{CascadeState, Parameters};
 use qmix_protocol::open_set::{CascadeLoad, OpenSet, OpenSetView, Service};
+use qmix_protocol::{CascadeId, Time};
 use rand::Rng;
 
 use crate::world::{GROUP_SIZE, Node};
@@ -165,7 +165,11 @@ impl Traffic {
 
     pub fn step(&mut self, nodes: &[Node], cascades: &mut [CascadeModel]) {
         let seconds = Self::STEP.as_secs_f64();
-        let sets = Vec::from_iter(nodes.chunks(GROUP_SIZE).filter_map(find_confirmed_set));
+        let mut sets = Vec::from_iter(nodes.chunks(GROUP_SIZE).filter_map(find_confirmed_set));
+        // Without a confirmed set, only the active cascades accept, and sources use those.
+        let ids = (0..cascades.len() as u32).map(CascadeId);
+        let fallback = OpenSet { cascades: ids.collect(), ..OpenSet::default() };
+        sets.extend(sets.is_empty().then_some(&fallback));
         cascades.iter_mut().for_each(|cascade| cascade.share = 0.0);
         for set in &sets {
             // A source that draws a closed cascade draws again at once.
@@ -175,7 +179,7 @@ impl Traffic {
         }
         self.waiting_tips.push_front(self.tip_rate.advance(seconds) * seconds);
         let tip_count: f64 = self.waiting_tips.iter().step_by(RETRY_STEP_COUNT).sum();
-        let cover_count = sets.first().map_or(0.0, |set| self.send_cover(set));
+        let cover_count = self.send_cover(sets[0]);
         let mut saved_fraction = 0.0;
         for cascade in cascades.iter_mut() {
             let offered = cascade.share * (tip_count + cover_count) / seconds;

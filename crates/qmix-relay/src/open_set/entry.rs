@@ -115,6 +115,6 @@ fn log_change(cascade: CascadeId, previous: Option<&OpenSetView>, view: &OpenSet
         tracing::info!("cascade {cascade}: open set {}: {description}", view.set.sequence);
     }
     if previous.is_some_and(|previous| previous.is_current) && !view.is_current {
-        tracing::warn!("cascade {cascade}: lost contact with half of the entry groups");
+        tracing::warn!("cascade {cascade}: lost contact with most entry groups");
     }
 }

@@ -176,13 +176,13 @@ impl UpArguments {
 fn format_options(spec: &NetworkSpec) -> String {
     let [min_delay, max_delay] = spec.links.clone().unwrap_or_default().delay_ms;
     format!(
-        "--cascades {} --reserve-cascades {} --groups {} --mailboxes {} \
-         --delay-ms {min_delay}-{max_delay} --epoch-seconds {}",
+        "--cascades {} --groups {} --mailboxes {} --delay-ms {min_delay}-{max_delay} \
+         --epoch-seconds {} --reserve-cascades {}",
         spec.cascade_count,
-        spec.reserve_count,
         spec.group_count,
         spec.mailbox_count,
-        spec.parameters.epoch_seconds
+        spec.parameters.epoch_seconds,
+        spec.reserve_count
     )
 }
 

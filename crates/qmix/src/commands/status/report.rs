@@ -178,7 +178,7 @@ impl NetworkReport {
         lines.extend(self.open_set.as_ref().map(OpenSetReport::format_summary));
         if self.is_open_set_missing {
             lines.push(
-                "open set: none, because the entry groups do not reach half of each other's public \
+                "open set: none, because the entry groups do not reach most of each other's public \
                  ports; only active cascades take tips"
                     .into(),
             );
