@@ -15,7 +15,7 @@ use qmix_protocol::CascadeId;
 use qmix_protocol::api::Health;
 use qmix_protocol::context::encode;
 use qmix_protocol::directory::RelayDescriptor;
-pub use qmix_source_core::{HealthList, format_health_path};
+pub use qmix_source_core::{HealthList, HealthQuery, format_health_path};
 use socket2::SockRef;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinHandle;
@@ -58,7 +58,7 @@ impl Connection {
         Self::open_with(
             relay,
             proxy,
-            ConnectOptions { is_health_check: true, ..Default::default() },
+            ConnectOptions { health_query: Some(HealthQuery::default()), ..Default::default() },
         )
         .await
     }
@@ -86,7 +86,7 @@ impl Connection {
 
     /// Removes and returns the health answer for `cascade` that came with the handshake.
     pub fn take_health(&mut self, cascade: CascadeId) -> Option<Health> {
-        self.health_list.remove(&cascade)
+        self.health_list.answers.remove(&cascade)
     }
 
     /// Returns the body of a successful `GET`, which has at most `max_bytes`.
@@ -152,7 +152,7 @@ pub(crate) struct ConnectOptions {
     /// A direct connection starts with a large receive window.
     pub is_bulk: bool,
     /// The handshake brings a [`HealthList`], or fails with [`ConnectionError::Overloaded`].
-    pub is_health_check: bool,
+    pub health_query: Option<HealthQuery>,
 }
 
 pub(crate) async fn connect_tls(
@@ -169,7 +169,7 @@ async fn start_tls(
     options: ConnectOptions,
 ) -> Result<TlsStream<CoalescingStream>, ConnectionError> {
     let stream = CoalescingStream::new(socket);
-    let mut stream = qmix_http::start_tls(stream, relay, options.is_health_check).await?;
+    let mut stream = qmix_http::start_tls(stream, relay, options.health_query).await?;
     stream.get_mut().0.end_handshake();
     Ok(stream)
 }

@@ -11,7 +11,7 @@ use http_body_util::{BodyExt, Full};
 use hyper::client::conn::http1::SendRequest;
 use hyper::{Method, Request, StatusCode, header};
 use qmix_protocol::directory::RelayDescriptor;
-use qmix_source_core::{HealthList, TransportError, TransportErrorKind};
+use qmix_source_core::{HealthList, HealthQuery, TransportError, TransportErrorKind};
 use rustls::{AlertDescription, CertificateError};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio_rustls::TlsConnector;
@@ -63,17 +63,15 @@ impl From<ConnectionError> for TransportError {
     }
 }
 
-/// Runs the TLS handshake, and requires the identity key of `relay`. With `is_health_check`, it asks
+/// Runs the TLS handshake, and requires the identity key of `relay`. With `health_query`, it asks
 /// for the answers of [`receive_health_list`], or fails with [`ConnectionError::Overloaded`].
 pub async fn start_tls<S: AsyncRead + AsyncWrite + Unpin>(
     stream: S,
     relay: &RelayDescriptor,
-    is_health_check: bool,
+    health_query: Option<HealthQuery>,
 ) -> Result<TlsStream<S>, ConnectionError> {
     let mut config = tls::build_client_config(relay.identity.signing_key);
-    if is_health_check {
-        config.alpn_protocols = tls::HEALTH_CHECK_PROTOCOLS.map(Vec::from).into();
-    }
+    config.alpn_protocols = health_query.map(|query| query.list_protocols()).unwrap_or_default();
     let handshake = TlsConnector::from(Arc::new(config)).connect(tls::get_server_name(), stream);
     handshake.await.map_err(|cause| classify_handshake_error(&relay.public_address, cause))
 }
@@ -85,8 +83,9 @@ pub async fn receive_health_list(
 ) -> Result<HealthList, ConnectionError> {
     let classify_error = |cause| classify_handshake_error(&relay.public_address, cause);
     match stream.get_ref().1.alpn_protocol() {
-        Some(_) => decode_body(&read_health_list(stream).await.map_err(classify_error)?),
-        None => Ok(HealthList::new()),
+        Some(_) => HealthList::decode(&read_health_list(stream).await.map_err(classify_error)?)
+            .map_err(ConnectionError::Decode),
+        None => Ok(HealthList::default()),
     }
 }
 

@@ -5,6 +5,7 @@
 
 use std::sync::{Arc, LazyLock};
 
+use qmix_source_core::HealthQuery;
 use rustls::client::Resumption;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::CryptoProvider;
@@ -21,9 +22,6 @@ use rustls::{
 
 /// The ALPN name that a relay selects if a health answer follows the handshake.
 pub const HTTP_PROTOCOL: &[u8] = b"http/1.1";
-/// The ALPN names with which a source asks for a health answer for packet format 2. They travel in
-/// the clear, so they are those of a web browser.
-pub const HEALTH_CHECK_PROTOCOLS: [&[u8]; 2] = [b"h2", HTTP_PROTOCOL];
 /// The DER encoding of an Ed25519 `SubjectPublicKeyInfo` up to the key (RFC 8410).
 const ED25519_KEY_INFO_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
@@ -44,11 +42,11 @@ pub fn get_provider() -> Arc<CryptoProvider> {
     PROVIDER.clone()
 }
 
-/// Returns whether a source asks for a health answer. General HTTPS clients offer the same ALPN names,
-/// but more signature schemes.
-pub fn is_health_check(hello: &ClientHello<'_>) -> bool {
-    hello.signature_schemes() == [SignatureScheme::ED25519]
-        && hello.alpn().is_some_and(|names| names.eq(HEALTH_CHECK_PROTOCOLS))
+/// Returns `None` unless a source asks for a health answer. General HTTPS clients offer the same ALPN
+/// names, but more signature schemes.
+pub fn parse_health_query(hello: &ClientHello<'_>) -> Option<HealthQuery> {
+    HealthQuery::from_protocols(hello.alpn()?)
+        .filter(|_| hello.signature_schemes() == [SignatureScheme::ED25519])
 }
 
 /// Returns the Ed25519 public key of `certificate`.

@@ -10,9 +10,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::certificate::EpochKeysCertificate;
 use crate::committee::{Certificate, Committee, Statement, Verified};
+use crate::directory::Directory;
 use crate::ids::{BatchNumber, CascadeId, Epoch, GroupIndex, MemberIndex, MemberSet};
 use crate::open_set::OpenSetView;
 use crate::packet_format::PacketFormat;
+use crate::signed_status::{StatusNonce, StatusProof};
 
 /// A request that needs the entry member's state machine.
 #[derive(Clone, Debug)]
@@ -26,6 +28,8 @@ pub enum Request {
         stamp_level: u8,
     },
     QueryInclusion(InclusionQuery),
+    /// Asks for the members' signed statuses.
+    Status(StatusNonce),
 }
 
 impl Request {
@@ -52,12 +56,23 @@ impl Request {
         };
         Err(Refusal { reason, retry_after_ms: 0 })
     }
+
+    /// Returns the response of a member that cannot handle the request.
+    pub fn refuse(&self, refusal: Refusal) -> Response {
+        match self {
+            Self::Submit { .. } => Response::Submit(SubmitResponse::Refused(refusal)),
+            Self::QueryInclusion(_) => Response::Inclusion(InclusionResponse::Pending),
+            Self::Status(_) => Response::Status(None),
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
 pub enum Response {
     Submit(SubmitResponse),
     Inclusion(InclusionResponse),
+    /// `None` if the member runs no round.
+    Status(Option<StatusProof>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -392,6 +407,20 @@ pub struct MemberStatus {
 }
 
 impl MemberStatus {
+    /// Returns the epoch that this entry member offers for new packets. `epoch_keys` has it.
+    pub fn get_admission(&self, directory: &Directory, is_stamped: bool) -> Result<Epoch, Refusal> {
+        let build_refusal = |reason| Refusal { reason, retry_after_ms: 1000 };
+        match self.refusal.as_ref().filter(|_| !(is_stamped && self.is_accepting_stamps)) {
+            // A member accepts until its group has decided the deactivation.
+            Some(_) if !directory.is_cascade_active(self.cascade) => {
+                Err(build_refusal(RefusalReason::Inactive))
+            }
+            Some(refusal) => Err(refusal.clone()),
+            None => (self.submission_epoch.filter(|epoch| self.epoch_keys.contains_key(epoch)))
+                .ok_or(build_refusal(RefusalReason::NotReady)),
+        }
+    }
+
     /// Returns whether the member counts toward its group's quorum.
     pub fn is_signing(&self) -> bool {
         !self.is_recovering && !self.is_abstaining

@@ -16,7 +16,7 @@ use crate::blob::{Blob, BlobId};
 use crate::certificate::BatchCertificate;
 use crate::directory::Directory;
 pub use crate::ids::RequestId;
-use crate::ids::{BatchNumber, Epoch, MemberIndex, Peer, Time};
+use crate::ids::{BatchNumber, Epoch, MemberIndex, MemberSet, Peer, Time};
 pub use crate::job::{BlobReader, Job, JobOutput, Work};
 use crate::message::Message;
 use crate::message::transfer::ObjectId;
@@ -61,6 +61,9 @@ pub enum Input {
     DiskLow(bool),
     /// Whether a disk operation has been running for so long that the member cannot do its work.
     DiskStalled(bool),
+    /// The members of this group to which the driver has no connection. A crash shows here seconds
+    /// before the heartbeats are missed.
+    DisconnectedMembers(MemberSet),
     /// Secret random bytes from the operating system.
     Entropy(Secrets),
 }

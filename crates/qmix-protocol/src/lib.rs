@@ -23,6 +23,7 @@ pub mod peel_timer;
 mod peer_blocklist;
 pub mod rate_limit;
 pub mod replies;
+pub mod signed_status;
 pub mod window;
 
 // What a member exchanges with its peers and its driver.

@@ -6,13 +6,12 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use qmix_crypto::PublicIdentity;
 use qmix_protocol::api::{
-    EpochTimestamps, InclusionResponse, MemberStatus, Refusal, RefusalReason, Request, Response,
-    SubmitResponse,
+    EpochTimestamps, MemberStatus, Refusal, RefusalReason, Request, Response,
 };
 use qmix_protocol::context::MemberConfig;
 use qmix_protocol::directory::{Directory, RelayDescriptor};
 use qmix_protocol::open_set::{CertifiedOpenSet, ReportSource};
-use qmix_protocol::{CascadeId, MemberIndex, MemberSet};
+use qmix_protocol::{CascadeId, GroupIndex, MemberIndex, MemberSet};
 use tokio::sync::{oneshot, watch};
 
 use crate::buckets::BucketStore;
@@ -121,21 +120,17 @@ impl MemberHandle {
     /// Waits, without a timeout, for the member's response. If the request queue is full or the
     /// member stops, a submission is refused and an inclusion query is pending.
     pub async fn send_request(&self, request: Request) -> Response {
-        let is_submission = matches!(request, Request::Submit { .. });
+        let refuse = |reason| request.refuse(Refusal { reason, retry_after_ms: RETRY_AFTER_MS });
         let (sender, receiver) = oneshot::channel();
-        let reason = if self.inputs.push_request((request, sender)) {
-            match receiver.await {
-                Ok(response) => return response,
-                Err(_) => RefusalReason::NotReady,
-            }
-        } else {
-            RefusalReason::Overloaded
-        };
-        if is_submission {
-            let refusal = Refusal { reason, retry_after_ms: RETRY_AFTER_MS };
-            Response::Submit(SubmitResponse::Refused(refusal))
-        } else {
-            Response::Inclusion(InclusionResponse::Pending)
+        match self.inputs.push_request((request.clone(), sender)) {
+            true => receiver.await.unwrap_or_else(|_| refuse(RefusalReason::NotReady)),
+            false => refuse(RefusalReason::Overloaded),
         }
     }
+}
+
+/// Returns the members of `group` to which `transport` has no connection.
+pub(crate) fn list_disconnected_members(transport: &Transport, group: GroupIndex) -> MemberSet {
+    let peers = transport.list_failures().into_iter().map(|failure| failure.peer);
+    peers.filter(|peer| peer.group == group).map(|peer| peer.member).collect()
 }

@@ -116,7 +116,6 @@ async fn list_mailboxes(Loaded(state): Loaded<impl Backend>) -> Json<Value> {
 async fn get_status(Loaded(state): Loaded<impl Backend>) -> Json<Value> {
     let mut status = json!(state.backend.get_status());
     status["directory_version"] = state.backend.get_source().get_directory().version.into();
-    status["clock_error_minutes"] = state.backend.get_source().get_clock_error_minutes().into();
     status["proxy"] = state.backend.get_proxy().into();
     status["keeps_text"] = state.backend.keeps_text().into();
     status["reply_feed"] = describe_feed(&state);

@@ -1,9 +1,9 @@
-//! Verification of epoch keys, timestamps and receipt certificates.
+//! Verification of epoch keys and receipt certificates.
 
 use std::sync::Arc;
 
 use qmix_crypto::{Digest, EnvelopeKeys, SealContext, hash_value};
-use qmix_protocol::api::{EpochKeys, EpochTimestamps, ReceiptStatement, SignedTimestamp};
+use qmix_protocol::api::{EpochKeys, ReceiptStatement};
 use qmix_protocol::committee::{Certificate, Committee};
 use qmix_protocol::packet_format::PacketFormat;
 use qmix_protocol::{CascadeId, Epoch};
@@ -15,7 +15,6 @@ use crate::task::io::Io;
 const CACHE_DOMAIN: &str = "qmix/source-cache";
 const EPOCH_CACHE_SIZE: usize = 64;
 const RECEIPT_CACHE_SIZE: usize = 2048;
-const TIMESTAMP_CACHE_SIZE: usize = 256;
 
 /// The keys of one cascade and epoch, certified by every group.
 #[non_exhaustive]
@@ -38,16 +37,11 @@ pub struct VerifiedEpoch {
 pub(crate) struct VerificationCache {
     epochs: Cache<Digest, Arc<VerifiedEpoch>>,
     receipts: Cache<Digest, ()>,
-    timestamps: Cache<Digest, ()>,
 }
 
 impl Default for VerificationCache {
     fn default() -> Self {
-        Self {
-            epochs: Cache::new(EPOCH_CACHE_SIZE),
-            receipts: Cache::new(RECEIPT_CACHE_SIZE),
-            timestamps: Cache::new(TIMESTAMP_CACHE_SIZE),
-        }
+        Self { epochs: Cache::new(EPOCH_CACHE_SIZE), receipts: Cache::new(RECEIPT_CACHE_SIZE) }
     }
 }
 
@@ -65,21 +59,6 @@ impl CascadeView {
             io.compute(move || verify_certificates(&committees, epoch, &keys)).await.ok_or(())
         };
         self.cache.epochs.get_or_insert_async(&cache_key, verification).await.ok()
-    }
-
-    /// Requires timestamps of f+1 entry members for `epoch` or an earlier one, and returns the oldest.
-    pub fn verify_timestamps(&self, epoch: Epoch, timestamps: &EpochTimestamps) -> Option<u32> {
-        let committee = self.entry_committee();
-        let is_valid = |(&member, timestamp): (_, &SignedTimestamp)| {
-            let SignedTimestamp { statement, signature } = timestamp;
-            let cache_key = hash_value(CACHE_DOMAIN, &(member, timestamp));
-            let verify = || committee.verify(member, statement, signature).map(drop).ok_or(());
-            statement.epoch <= epoch
-                && self.cache.timestamps.get_or_insert_with(&cache_key, verify).is_ok()
-        };
-        let is_proof =
-            timestamps.len() > committee.fault_count() && timestamps.iter().all(is_valid);
-        timestamps.values().map(|item| item.statement.unix_minute).min().filter(|_| is_proof)
     }
 
     /// Requires 2f+1 signatures of the entry group.

@@ -56,9 +56,10 @@ pub use submission::{
     ContentKind, EntryState, Packet, ProxyRequirement, Saved, Submission, find_max_number,
 };
 pub use task::executor::Executor;
+pub use task::handshake::{HealthList, HealthQuery};
 pub use task::operation::{
-    Completion, ConnectionId, EntryMarkers, EntryRole, HealthList, Operation, Responder,
-    TransportError, TransportErrorKind,
+    Completion, ConnectionId, EntryMarkers, EntryRole, Operation, Responder, TransportError,
+    TransportErrorKind,
 };
 pub use task::request::{MemberRequest, RELAY_FILE_PATH, RELAY_VERSION_PATH, format_health_path};
 pub use task::{Action, BoxedRng, Event, Now, OperationId, Task};

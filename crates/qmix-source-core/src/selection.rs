@@ -129,7 +129,7 @@ impl Session {
             }
         }
         if let (Err(_), Some((cascade, members))) = (&result, first_overloaded)
-            && let Some(admission) = self.check_stamped_health(cascade, &members, evidence).await
+            && let Some(admission) = self.check_stamped_health(cascade, &members).await
         {
             return Ok(admission);
         }

@@ -220,7 +220,7 @@ impl Session {
                 }
             }
             let result = match submission.get_packet().cloned() {
-                None => self.prepare_packet(submission, EpochEvidence::ProofOrVotes).await,
+                None => self.prepare_packet(submission, EpochEvidence::SignedStatus).await,
                 Some(excluded) => self.replace_packet(&excluded, submission, progress).await,
             };
             submission.state = EntryState::Waiting;

@@ -8,13 +8,12 @@ use qmix_protocol::{CascadeId, MemberIndex, MemberSet, Time};
 
 use crate::directory::mirror::Mirror;
 use crate::directory::view::{CascadeView, DirectoryView};
-use crate::health::clock::NetworkClock;
 use crate::health::congestion::CongestionDetector;
 use crate::task::connection::Connection;
 use crate::task::io::Io;
 use crate::{
-    BoxedRng, DEFAULT_HASH_COUNT, EpochEvidence, RefusalError, Saved, SendError, Submission, Task,
-    Timing, TransportError, VerifiedEpoch, lock_value,
+    BoxedRng, DEFAULT_HASH_COUNT, EpochEvidence, HealthQuery, RefusalError, Saved, SendError,
+    Submission, Task, Timing, TransportError, VerifiedEpoch, lock_value,
 };
 
 /// A source of one network. Clones share the directory and the caches of verified certificates.
@@ -23,10 +22,8 @@ pub struct SourceCore {
     pub timing: Timing,
     /// The proof of work for each post to an overloaded cascade. With 0, such a cascade refuses the tip.
     pub stamp_hash_count: u32,
-    /// A packet is posted only after f+1 members accept.
-    pub requires_votes: bool,
-    /// The offers of recent health checks count as those votes.
-    pub(crate) reuses_votes: bool,
+    /// The source is a page with cover, which has slots to skip on a congested link.
+    pub(crate) tracks_congestion: bool,
     pub(crate) has_proxy: bool,
     pub(crate) network: Arc<Network>,
     pub(crate) has_posted: Arc<AtomicBool>,
@@ -37,7 +34,6 @@ pub struct SourceCore {
 /// What all clones of a source know.
 pub(crate) struct Network {
     pub mirror: Mirror,
-    pub clock: NetworkClock,
     pub congestion: CongestionDetector,
     pub view: Mutex<Arc<DirectoryView>>,
     /// The version that the cache had at the start. It may list a cascade that has since been removed.
@@ -54,9 +50,9 @@ impl Network {
         cached_directory: Option<Arc<Directory>>,
         mirror: Mirror,
     ) -> Self {
-        let (clock, congestion, has_overload, overload_claim) = Default::default();
+        let (congestion, has_overload, overload_claim) = Default::default();
         let view = view.into();
-        Self { mirror, clock, congestion, view, cached_directory, has_overload, overload_claim }
+        Self { mirror, congestion, view, cached_directory, has_overload, overload_claim }
     }
 
     pub fn record_overload(&self) {
@@ -93,8 +89,7 @@ impl SourceCore {
         Self {
             timing: if has_proxy { Timing::PROXIED } else { Timing::DIRECT },
             stamp_hash_count: DEFAULT_HASH_COUNT,
-            requires_votes: false,
-            reuses_votes: false,
+            tracks_congestion: false,
             has_proxy,
             network: network.into(),
             has_posted: Arc::default(),
@@ -108,7 +103,7 @@ impl SourceCore {
         Self { has_posted, search_time, ..self.clone() }
     }
 
-    /// Like [`Self::clone_as_new_process`], but the clone has also seen no vote, congestion or
+    /// Like [`Self::clone_as_new_process`], but the clone has also seen no congestion or
     /// overload, and has a local mirror. This is for load generators.
     pub fn clone_as_new_page(&self) -> Self {
         let view = self.network.get_view().clone_without_history();
@@ -118,11 +113,6 @@ impl SourceCore {
 
     pub fn get_directory(&self) -> Arc<Directory> {
         self.network.get_view().directory.clone()
-    }
-
-    /// Returns by how much the system clock is ahead of the relays, or 0 if it is close to them.
-    pub fn get_clock_error_minutes(&self) -> i64 {
-        self.network.clock.get_error_minutes()
     }
 
     /// Returns whether a task of this source or of a clone may have posted a packet, except with
@@ -219,7 +209,7 @@ impl Session {
     ) -> Result<Connection, TransportError> {
         match connection {
             Some(connection) => Ok(connection),
-            None => self.connect_member(cascade, member, false).await,
+            None => self.connect_member(cascade, member, None).await,
         }
     }
 
@@ -227,14 +217,14 @@ impl Session {
         &self,
         cascade: &CascadeView,
         member: MemberIndex,
-        is_health_check: bool,
+        health_query: Option<HealthQuery>,
     ) -> Result<Connection, TransportError> {
         let (relay, start_time) = (&cascade.entry_members[member.index()], self.io.get_time());
         let mut connection = Connection::open(&self.io, relay.clone()).await?;
         if !self.has_proxy {
             self.network.congestion.record_round_trip(self.io.get_time().since(start_time));
         }
-        connection.run_handshake(is_health_check).await?;
+        connection.run_handshake(health_query).await?;
         Ok(connection)
     }
 

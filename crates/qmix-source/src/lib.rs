@@ -107,7 +107,7 @@ impl ClientArguments {
 /// `timeout` is given by a command that posts at once.
 async fn open_source(config: &ClientConfig, timeout: Option<Duration>) -> anyhow::Result<Source> {
     let result = match timeout {
-        Some(timeout) => Source::open_for_command(config, timeout).await,
+        Some(timeout) => Source::open_in_fixed_time(config, timeout).await,
         None => Source::open(config).await,
     };
     // A mirror's invalid file, as during an upload, is no mistake of the user.

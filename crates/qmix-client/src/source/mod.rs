@@ -98,14 +98,6 @@ impl Source {
         Self::open_with(config, Some(timeout)).await
     }
 
-    /// Returns the source of `source send`, which the lab's load generator also uses.
-    pub async fn open_for_command(
-        config: &ClientConfig,
-        timeout: Duration,
-    ) -> Result<Self, LoadError> {
-        Self::open_in_fixed_time(config, timeout).await.map(Self::with_required_votes)
-    }
-
     /// Returns a clone that opens the connections of a new process, and counts them from 0. This is for
     /// load generators. It still shares the directory and the verified certificates.
     pub fn clone_as_new_process(&self) -> Self {
@@ -159,14 +151,6 @@ impl Source {
         self
     }
 
-    /// Posts only after f+1 members accept. A Byzantine gateway can otherwise deny an outage, which
-    /// leaves the packet pending until its end, conceal a directory version, or offer a forgotten epoch
-    /// to a clock that is behind. A [`Scheduler`] always requires votes.
-    pub fn with_required_votes(mut self) -> Self {
-        self.core.requires_votes = true;
-        self
-    }
-
     /// Makes [`Self::send_claim`] and [`Self::resume`] call `handler` with their result before they
     /// remove the entry. A process that is killed in between has then either reported the tip, or
     /// left an entry that its repetition continues.
@@ -189,11 +173,6 @@ impl Source {
     /// Returns the address of the SOCKS5 proxy that carries every connection, if there is one.
     pub fn get_proxy(&self) -> Option<&str> {
         self.driver.proxy.as_deref()
-    }
-
-    /// Returns by how much the system clock is ahead of the relays, or 0 if it is close to them.
-    pub fn get_clock_error_minutes(&self) -> i64 {
-        self.core.get_clock_error_minutes()
     }
 
     /// Returns whether this source or a clone may have posted a packet, except in
@@ -310,7 +289,7 @@ impl Source {
         &self,
         cascade: CascadeId,
     ) -> Result<Arc<VerifiedEpoch>, RefusalError> {
-        let task = self.core.start_health_check(create_rng(), cascade, EpochEvidence::ProofOrVotes);
+        let task = self.core.start_health_check(create_rng(), cascade, EpochEvidence::SignedStatus);
         self.driver.run_query(task).await
     }
 

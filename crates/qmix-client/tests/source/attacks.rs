@@ -14,9 +14,7 @@ use qmix_protocol::Epoch;
 use qmix_protocol::api::Health;
 use qmix_protocol::directory::SignedDirectory;
 
-use crate::mock::{
-    Behavior, MAILBOX, MockNetwork, TEXT, TIMEOUT, TimestampDefect, UNHEDGED, create_tip, peel_body,
-};
+use crate::mock::{Behavior, MAILBOX, MockNetwork, TEXT, TIMEOUT, UNHEDGED, create_tip, peel_body};
 
 /// Returns the number of tips that arrive if the attacker puts every packet that it saw in a batch.
 /// With two, a colluding newsroom can intersect the senders of two batches.
@@ -88,21 +86,21 @@ async fn packet_is_never_built_with_a_gateways_own_keys() {
 
 #[tokio::test]
 async fn gateways_get_no_packet_for_the_stolen_keys_of_an_old_epoch() {
-    let has_packet_for_closed_epoch = async |behavior| {
-        let network = MockNetwork::start(&[behavior; 2]).await;
-        network.open_source().await.send(create_tip(), TIMEOUT).await.unwrap();
+    let has_packet_for_closed_epoch = async |epoch, default_behavior| {
+        let network = MockNetwork::start(&[Behavior::OfferEpoch(epoch); 2]).await;
+        network.lock_state().default_behavior = default_behavior;
+        let (source, outbox) = (network.open_source().await, network.open_outbox());
+        let stop = network.wait_until(|state| !state.posts.is_empty());
+        source.send_with_outbox(create_tip(), &outbox, stop).await.ok();
         let state = network.lock_state();
-        state.posts.iter().any(|packet| packet.epoch < state.epoch)
+        state.posts[0].epoch < state.epoch
     };
-    use TimestampDefect::*;
-    let forgeries = [TooFewSigners, LaterEpoch, InvalidSignature].map(Behavior::OfferFirstEpoch);
-    // The last timestamps of epoch 4988 are two hours old.
-    for behavior in [0, 4988].map(Behavior::OfferEpoch).into_iter().chain(forgeries) {
-        assert!(!has_packet_for_closed_epoch(behavior).await, "{behavior:?}");
+    for epoch in [0, 4999] {
+        assert!(!has_packet_for_closed_epoch(epoch, Behavior::Honest).await, "epoch {epoch}");
     }
 
-    // In the control the timestamps are an hour old, which the tolerance for clocks allows.
-    assert!(has_packet_for_closed_epoch(Behavior::OfferEpoch(4994)).await);
+    // In the control a third member offers the epoch.
+    assert!(has_packet_for_closed_epoch(4999, Behavior::OfferEpoch(4999)).await);
 }
 
 /// The source is suspended between its post and the receipt, while its clocks stop.

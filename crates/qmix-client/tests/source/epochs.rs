@@ -20,26 +20,21 @@ async fn assert_saved_in_open_epoch(network: &MockNetwork) -> usize {
 }
 
 #[tokio::test]
-async fn closed_epoch_from_a_gateway_costs_at_most_one_new_packet() {
-    // Members no longer retain the hashes of epoch 0.
-    for (epoch, expected_count) in [(4999, 2), (0, 1)] {
+async fn no_packet_is_built_for_an_epoch_that_has_closed_or_has_not_opened() {
+    for epoch in [0, 4999, 5001] {
         let network = MockNetwork::start(&[Behavior::OfferEpoch(epoch); 2]).await;
-        assert_eq!(assert_saved_in_open_epoch(&network).await, expected_count, "epoch {epoch}");
+        assert_eq!(assert_saved_in_open_epoch(&network).await, 1, "epoch {epoch}");
     }
 }
 
 #[tokio::test]
-async fn no_packet_is_built_for_an_epoch_that_has_not_opened() {
-    let network = MockNetwork::start(&[Behavior::OfferEpoch(5001); 2]).await;
-    assert_eq!(assert_saved_in_open_epoch(&network).await, 1);
-}
-
-#[tokio::test]
-async fn epoch_without_a_proof_needs_three_members() {
-    let network = MockNetwork::start(&[]).await;
-    network.lock_state().has_opening_proof = false;
-    assert_eq!(assert_saved_in_open_epoch(&network).await, 1);
-    assert_eq!(network.lock_state().connection_count, 3);
+async fn tip_takes_one_connection_with_a_signed_status_and_three_without() {
+    for (has_signed_status, expected_count) in [(true, 1), (false, 3)] {
+        let network = MockNetwork::start(&[]).await;
+        network.lock_state().has_signed_status = has_signed_status;
+        assert_eq!(assert_saved_in_open_epoch(&network).await, 1);
+        assert_eq!(network.lock_state().connection_count, expected_count);
+    }
 }
 
 #[tokio::test]
@@ -133,26 +128,6 @@ async fn mailbox_that_the_exit_group_does_not_know_is_refused_with_the_usual_tra
     network.lock_state().directory_version = 2;
     network.lock_state().faults = [Behavior::OfferEpoch(4999)].into();
     source.send(Tip::new("new", TEXT).unwrap(), TIMEOUT).await.unwrap();
-}
-
-#[tokio::test]
-async fn wrong_clock_is_reported_and_shows_only_in_the_first_health_check() {
-    for (error_minutes, expected_counts) in [(300, [3, 1]), (-300, [1, 1])] {
-        let network = MockNetwork::start(&[]).await;
-        network.lock_state().clock_offset_minutes = -error_minutes;
-        let source = network.open_source().await;
-        for expected_count in expected_counts {
-            source.send(create_tip(), TIMEOUT).await.unwrap();
-            assert_eq!(std::mem::take(&mut network.lock_state().connection_count), expected_count);
-            assert!(source.get_clock_error_minutes().abs_diff(error_minutes.into()) <= 1);
-        }
-    }
-
-    // Two members with old timestamps cannot move the clock back.
-    let network = MockNetwork::start(&[Behavior::OfferEpoch(4900); 2]).await;
-    let source = network.open_source().await;
-    source.send(create_tip(), TIMEOUT).await.unwrap();
-    assert_eq!(source.get_clock_error_minutes(), 0);
 }
 
 #[tokio::test]

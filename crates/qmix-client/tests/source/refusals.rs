@@ -49,7 +49,7 @@ async fn two_gateways_that_deny_an_outage_get_no_packet_after_a_refusal() {
 #[tokio::test]
 async fn two_silent_members_do_not_block_a_check_that_needs_votes() {
     let network = MockNetwork::start(&[Stall, Stall]).await;
-    network.lock_state().has_opening_proof = false;
+    network.lock_state().has_signed_status = false;
     let timing = Timing { health_hedge_delay: Duration::from_millis(500), ..UNHEDGED };
     let source = network.open_source().await.with_timing(timing);
     source.send(create_tip(), TIMEOUT / 2).await.unwrap();
@@ -82,10 +82,10 @@ async fn refused_handshakes_slow_a_page_only_if_the_gateways_report_an_overload(
 }
 
 #[tokio::test]
-async fn two_gateways_that_deny_an_outage_get_no_packet_of_a_source_that_requires_votes() {
+async fn two_gateways_that_deny_an_outage_get_no_packet() {
     let network = MockNetwork::start(&[Honest, Honest]).await;
     network.lock_state().default_behavior = DiskLow;
-    let source = network.open_source().await.with_required_votes();
+    let source = network.open_source().await;
     let error = source.send(create_tip(), TIMEOUT).await.unwrap_err();
     assert!(matches!(get_reason(error), RefusalReason::DiskLow { .. }));
     assert!(network.lock_state().posts.is_empty());

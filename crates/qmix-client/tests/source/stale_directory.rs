@@ -151,12 +151,10 @@ async fn pending_tip_is_settled_by_the_remaining_members_of_its_removed_cascade(
 }
 
 #[tokio::test]
-async fn gateway_cannot_give_a_forgotten_epoch_to_a_clock_that_is_weeks_behind() {
+async fn gateway_cannot_give_a_source_a_forgotten_epoch() {
     // `None` stands for `qmix source send`.
     for mode in [None, Some(CoverMode::Off), Some(SHORT_INTERVAL)] {
         let network = MockNetwork::start(&[Behavior::OfferEpoch(0)]).await;
-        // The timestamps of epoch 0 match the source's clock.
-        network.lock_state().clock_offset_minutes = 50_000;
         if let Some(mode) = mode {
             let scheduler = create_scheduler(&network, mode).await;
             scheduler.enqueue_tip(create_tip()).await.unwrap();
@@ -165,7 +163,7 @@ async fn gateway_cannot_give_a_forgotten_epoch_to_a_clock_that_is_weeks_behind()
             scheduler.run(wait_until(is_final)).await;
             assert_eq!(list_states(&scheduler), [TipState::Saved]);
         } else {
-            let source = network.open_source().await.with_required_votes();
+            let source = network.open_source().await;
             source.send(create_tip(), TIMEOUT).await.unwrap();
         }
         assert_eq!(network.deliver_tips().len(), 1);

@@ -22,7 +22,7 @@ async fn mirror_and_two_members_cannot_conceal_a_closure_from_a_command() {
     let send_tip = async |faults: &[_]| {
         let network = MockNetwork::start(faults).await;
         close_mailbox_at_members(&network);
-        let source = network.open_source().await.with_required_votes();
+        let source = network.open_source().await;
         let result = source.send(create_tip(), TIMEOUT).await;
         let is_closed = matches!(result, Err(SendError::Input(InputError::RetiredMailbox { .. })));
         assert!(is_closed && network.deliver_tips().is_empty(), "{faults:?}: {result:?}");
@@ -50,7 +50,7 @@ async fn mirror_and_two_members_cannot_conceal_a_closure_from_a_page() {
 }
 
 #[tokio::test]
-async fn page_reuses_recent_votes_until_it_is_refused() {
+async fn page_takes_one_connection_per_packet_and_posts_nothing_during_an_outage() {
     let network = MockNetwork::start(&[]).await;
     let scheduler = create_scheduler(&network, SHORT_INTERVAL).await;
     // Each post of such a slot is on the connection of its only health check.
@@ -88,14 +88,11 @@ async fn slow_answers_do_not_close_a_draining_cascade() {
     source.send(create_tip(), TIMEOUT).await.unwrap();
 }
 
-/// The honest members sign no receipt for it, so the packet stays pending until the outage ends.
 #[tokio::test]
-#[should_panic(expected = "a packet was posted during the outage")]
-async fn known_issue_page_posts_nothing_to_a_cheater_in_the_first_seconds_of_an_outage() {
+async fn page_posts_nothing_to_a_cheater_in_the_first_seconds_of_an_outage() {
     let network = MockNetwork::start(&[]).await;
     let scheduler = create_scheduler(&network, SHORT_INTERVAL).await;
-    // A stalled machine may let the votes expire, so one round of the test is not enough.
-    for _ in 0..20 {
+    for _ in 0..3 {
         let cover_count = scheduler.get_status().saved_cover_count;
         network.lock_state().default_behavior = Honest;
         scheduler.run(wait_until(|| scheduler.get_status().saved_cover_count > cover_count)).await;
@@ -115,9 +112,7 @@ async fn known_issue_page_posts_nothing_to_a_cheater_in_the_first_seconds_of_an_
 #[should_panic(expected = "the sources are in different cascades")]
 async fn known_issue_mirror_splits_the_sources_while_a_version_spreads() {
     let network = MockNetwork::start(&[]).await;
-    let send_tip = async || {
-        network.open_source().await.with_required_votes().send(create_tip(), TIMEOUT).await.unwrap()
-    };
+    let send_tip = async || network.open_source().await.send(create_tip(), TIMEOUT).await.unwrap();
     let new_network = MockNetwork::start_cascade(CascadeId(1), &[]).await;
     let first = send_tip().await;
     network.publish_change(|directory| {

@@ -32,17 +32,31 @@ fn is_target(controller: &Controller, address: IpAddr) -> bool {
     controller.get_plan(FaultKind::Censor).is_some_and(|plan| plan.target_address == address)
 }
 
-/// Answers half of the target's health checks in the TLS handshake with silence or a refusal.
+/// Answers half of the target's health checks in the TLS handshake with silence, a refusal, no signed
+/// status, or the answer to its first health check.
 pub(super) async fn censor_health(
     controller: &Controller,
     address: IpAddr,
     health_list: Option<HealthList>,
 ) -> Option<HealthList> {
-    if !is_target(controller, address) || rand::random() {
+    if !is_target(controller, address) {
+        return health_list;
+    }
+    let first_list = {
+        let first_list = &mut *lock(&controller.first_health_list);
+        *first_list = first_list.take().or_else(|| health_list.clone());
+        first_list.clone()
+    };
+    if rand::random() {
         return health_list;
     }
     controller.count_action(FaultKind::Censor);
-    if rand::random() { None } else { std::future::pending().await }
+    match rand::random_range(0..4) {
+        0 => std::future::pending().await,
+        1 => None,
+        2 => health_list.map(|list| HealthList { proofs: Default::default(), ..list }),
+        _ => first_list,
+    }
 }
 
 /// Answers the target's requests with no response or a false one, in rotation.

@@ -51,6 +51,7 @@ pub struct Controller {
     plans: Mutex<BTreeMap<FaultKind, Plan>>,
     action_counts: Mutex<BTreeMap<FaultKind, Arc<AtomicU64>>>,
     censored_packets: censor::CensoredPackets,
+    first_health_list: Mutex<Option<HealthList>>,
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -95,7 +95,7 @@ pub async fn run_clients(
     let config = ClientConfig { poll_seconds, ..agent.client_config.clone() };
     let source = match agent.scenario.traffic.light_clients {
         true => Source::open(&config).await?,
-        false => Source::open_for_command(&config, CONNECT_TIMEOUT).await?,
+        false => Source::open_in_fixed_time(&config, CONNECT_TIMEOUT).await?,
     };
     let exit_network =
         agent.newsroom_runtime.spawn(async move { ExitNetwork::open(&config).await });

@@ -243,11 +243,12 @@ impl LabHooks {
                 member.tracer.wrap_member(member.byzantine.wrap_member(inner, config))
             }),
             build_router: Arc::new(move |relay| router.build_router(relay)),
-            check_health: Arc::new(move |relay, address| {
+            check_health: Arc::new(move |relay, address, query| {
                 let (hooks, relay) = (health.clone(), relay.clone());
                 Box::pin(async move {
                     wait_until_off(&hooks.partition).await;
-                    hooks.byzantine.alter_health(address.ip(), gateway::list_health(&relay)).await
+                    let health_list = gateway::list_health(relay, query).await;
+                    hooks.byzantine.alter_health(address.ip(), health_list).await
                 })
             }),
             report_event: Arc::new(move |cascade, event| {

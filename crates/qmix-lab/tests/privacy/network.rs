@@ -108,9 +108,9 @@ impl Network {
             let count = hooks.health_request_count.clone();
             let production = Environment::new(&config);
             let environment = Environment {
-                check_health: Arc::new(move |relay, address| {
+                check_health: Arc::new(move |relay, address, query| {
                     count.fetch_add(1, SeqCst);
-                    (production.check_health)(relay, address)
+                    (production.check_health)(relay, address, query)
                 }),
                 build_router: Arc::new(move |relay| hooks.build_router(relay)),
                 build_member: Arc::new(move |member, _| clock.clone().wrap_member(member)),

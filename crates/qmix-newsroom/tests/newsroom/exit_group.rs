@@ -231,7 +231,7 @@ impl MockExitGroup {
                 loop {
                     let (stream, _) = listener.accept().await.unwrap();
                     stream.set_nodelay(true).unwrap();
-                    server.spawn_connection(stream, false);
+                    server.spawn_connection(stream, false, async |_| None);
                 }
             });
         }

@@ -403,6 +403,7 @@ impl Entry {
             Request::QueryInclusion(query) => {
                 self.inclusion_queries.handle_query(context, view.filter, id, query);
             }
+            Request::Status(_) => unreachable!("the `Member` handles it"),
         }
     }
 

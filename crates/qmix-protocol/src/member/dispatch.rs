@@ -130,6 +130,8 @@ impl RunningMember {
                 }
             }
             Message::Transfer(message) => self.handle_transfer(context, from, message),
+            // The `Member` handles those within the entry group.
+            Message::Status(_) => {}
             _ if from.group != context.own_group() => {}
             Message::Recovery(message) => {
                 let proof = self.agreement.get_latest_proof();

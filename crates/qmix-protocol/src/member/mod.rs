@@ -4,20 +4,22 @@ mod completeness;
 mod dispatch;
 mod objects;
 mod running;
+mod status_rounds;
 mod watchdog;
 
-use crate::api::{
-    InclusionResponse, MemberStatus, Refusal, RefusalReason, Request, Response, SubmitResponse,
-};
+use crate::api::{MemberStatus, Refusal, RefusalReason, Request, Response};
 use crate::context::{Context, MemberConfig};
 use crate::driver::{Action, DiskState, Event, Input, RecordError, StateMachine};
-use crate::ids::Time;
+use crate::ids::{GroupIndex, MemberSet, Time};
 use crate::message::Message;
 use crate::recovery::RecoveryCheck;
+use crate::signed_status::EntryStatus;
 use running::RunningMember;
+use status_rounds::StatusRounds;
 
 /// Retry time that a member suggests while it cannot take packets at all.
 const NOT_READY_RETRY_MS: u32 = 2000;
+const ENTRY_GROUP: GroupIndex = GroupIndex(0);
 
 enum Phase {
     /// The member signs nothing until its peers have confirmed the age of its disk.
@@ -36,6 +38,9 @@ pub struct Member {
     has_ceremony_proof: bool,
     is_disk_low: bool,
     is_disk_stalled: bool,
+    disconnected_members: MemberSet,
+    /// Idle in later groups.
+    status_rounds: StatusRounds,
 }
 
 impl Member {
@@ -50,7 +55,35 @@ impl Member {
         let check = Box::new(RecoveryCheck::new(&mut context, &disk)?);
         let has_ceremony_proof = check.has_ceremony_proof();
         let phase = Phase::Recovering { check, disk };
-        Ok(Self { context, phase, has_ceremony_proof, is_disk_low: false, is_disk_stalled: false })
+        Ok(Self {
+            context,
+            phase,
+            has_ceremony_proof,
+            is_disk_low: false,
+            is_disk_stalled: false,
+            disconnected_members: MemberSet::EMPTY,
+            status_rounds: StatusRounds::default(),
+        })
+    }
+
+    /// Returns what the relay would answer to a health check.
+    fn build_entry_status(&self) -> EntryStatus {
+        let (context, directory) = (&self.context, &self.context.config.directory);
+        let has_quorum = self.disconnected_members.len() <= context.committee().fault_count();
+        let admission = match self.get_status(context.now).get_admission(directory, false) {
+            Ok(_) if self.is_disk_stalled => Err(RefusalReason::NotReady),
+            Ok(_) if !has_quorum => Err(RefusalReason::NoQuorum { group: ENTRY_GROUP }),
+            result => result.map_err(|refusal| refusal.reason),
+        };
+        EntryStatus { admission, directory_version: directory.version, open_set_sequence: 0 }
+    }
+
+    fn poll_status_rounds(&mut self) {
+        if self.status_rounds.needs_status(&mut self.context) {
+            let status = self.build_entry_status();
+            self.status_rounds.sign_roots(&mut self.context, &status);
+        }
+        self.status_rounds.finish_rounds(&mut self.context);
     }
 
     fn poll_recovery(&mut self) {
@@ -74,10 +107,7 @@ const NOT_READY: Refusal =
     Refusal { reason: RefusalReason::NotReady, retry_after_ms: NOT_READY_RETRY_MS };
 
 fn refuse_request(request: &Request) -> Response {
-    match request {
-        Request::Submit { .. } => Response::Submit(SubmitResponse::Refused(NOT_READY)),
-        Request::QueryInclusion(_) => Response::Inclusion(InclusionResponse::Pending),
-    }
+    request.refuse(NOT_READY)
 }
 
 impl StateMachine for Member {
@@ -90,6 +120,15 @@ impl StateMachine for Member {
             (_, Input::Entropy(entropy)) => context.add_entropy(&entropy.0),
             (_, Input::DiskLow(is_disk_low)) => self.is_disk_low = is_disk_low,
             (_, Input::DiskStalled(is_stalled)) => self.is_disk_stalled = is_stalled,
+            (_, Input::DisconnectedMembers(members)) => self.disconnected_members = members,
+            (Phase::Running(_), Input::Request { id, request: Request::Status(nonce) }) => {
+                self.status_rounds.handle_nonce(context, id, nonce)
+            }
+            (Phase::Running(_), Input::Message { from, message: Message::Status(message) })
+                if from.group == ENTRY_GROUP && context.own_group() == ENTRY_GROUP =>
+            {
+                self.status_rounds.handle_message(context, from.member, message)
+            }
             (Phase::Running(running), input) => running.handle_input(context, input),
             (
                 Phase::Recovering { check, .. },
@@ -111,6 +150,7 @@ impl StateMachine for Member {
         if let Phase::Running(running) = &mut self.phase {
             running.poll(&mut self.context, self.is_disk_low, self.is_disk_stalled);
         }
+        self.poll_status_rounds();
         self.context.take_actions()
     }
 

@@ -9,6 +9,7 @@ pub mod keys;
 pub mod queue;
 pub mod recovery;
 pub mod repair;
+pub mod status;
 pub mod transfer;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -33,6 +34,7 @@ pub enum Message {
     /// Asks the receiver to resend: the sender may have dropped its messages, as it does at start.
     Resynchronize,
     Repair(repair::Message),
+    Status(status::Message),
 }
 
 impl Message {

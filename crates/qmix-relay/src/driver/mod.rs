@@ -10,11 +10,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use qmix_protocol::api::{
-    InclusionResponse, MemberStatus, Refusal, RefusalReason, Request, Response, SubmitResponse,
-};
+use qmix_protocol::api::{MemberStatus, Refusal, RefusalReason, Response};
 use qmix_protocol::driver::{RequestId, StateMachine};
-use qmix_protocol::{Action, Input, Message, Time};
+use qmix_protocol::{Action, Input, MemberSet, Message, Time};
 use tokio::sync::{oneshot, watch};
 
 use commit::{Committer, Transaction};
@@ -24,6 +22,7 @@ use repair_errors::RepairErrors;
 use writes::{Target, WriteQueue};
 
 use crate::buckets::BucketStore;
+use crate::handle::list_disconnected_members;
 use crate::input_queue::{InputQueue, RETRY_AFTER_MS};
 use crate::runtime::scope::Scope;
 use crate::services::Services;
@@ -96,6 +95,7 @@ pub fn start_driver(
         next_request_id: RequestId(0),
         is_disk_low: false,
         is_disk_stalled: false,
+        disconnected_members: MemberSet::EMPTY,
         disk_refusal: None,
         scope: scope.clone(),
         services,
@@ -147,6 +147,7 @@ struct Driver {
     next_request_id: RequestId,
     is_disk_low: bool,
     is_disk_stalled: bool,
+    disconnected_members: MemberSet,
     /// Set while the disk keeps the member from answering requests.
     disk_refusal: Option<Refusal>,
     status: watch::Sender<Arc<MemberStatus>>,
@@ -199,14 +200,8 @@ impl Driver {
         while let Some(refusal) = &self.disk_refusal
             && let Some((request, responder)) = self.inputs.pop_request()
         {
-            let response = match request {
-                Request::Submit { .. } => {
-                    Response::Submit(SubmitResponse::Refused(refusal.clone()))
-                }
-                Request::QueryInclusion(_) => Response::Inclusion(InclusionResponse::Pending),
-            };
             // The client may have left.
-            drop(responder.send(response));
+            drop(responder.send(request.refuse(refusal.clone())));
         }
     }
 
@@ -315,6 +310,10 @@ impl Driver {
             self.inputs.push_local(Input::DiskStalled(self.is_disk_stalled));
         }
         let mut status = self.member.get_status(self.get_time());
+        let members = list_disconnected_members(&self.transport, status.group);
+        if std::mem::replace(&mut self.disconnected_members, members) != members {
+            self.inputs.push_local(Input::DisconnectedMembers(members));
+        }
         self.repair_errors.update_status(&mut status);
         let reason = if is_suspended {
             status.alarms.push("the member is suspended until its disk writes complete".into());

@@ -1,37 +1,42 @@
 //! The HTTPS routes through which sources reach an entry member. See `docs/protocol.md`.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Extension, Router};
-use qmix_client::connection::HealthList;
+use futures_util::future::join_all;
+use qmix_client::connection::{HealthList, HealthQuery};
 use qmix_client::stamp::CHALLENGE_PATH;
 use qmix_protocol::api::{
-    Health, InclusionResponse, Refusal, RefusalReason, Request, Response, SubmitResponse,
+    Health, InclusionResponse, MemberStatus, Refusal, RefusalReason, Request, Response,
+    SubmitResponse,
 };
 use qmix_protocol::context::encode;
 use qmix_protocol::packet_format::POSTED_FORMAT_VERSION;
+use qmix_protocol::signed_status::StatusProof;
 use qmix_protocol::{CascadeId, Epoch, GroupIndex};
 use serde::Deserialize;
+use tokio::time::timeout;
 
 use super::challenge::ChallengeSlot;
 use super::stamp_load::StampLoad;
-use crate::handle::{MemberHandle, RelayHandle};
+use crate::handle::{MemberHandle, RelayHandle, list_disconnected_members};
 use crate::input_queue::RETRY_AFTER_MS;
 use crate::net::listener::EvictionLock;
 
 /// Exceeds the packet length of the longest supported cascade.
 const MAX_REQUEST_BYTES: usize = 8192;
 const ENTRY_GROUP: GroupIndex = GroupIndex(0);
-const NOT_READY: Refusal =
-    Refusal { reason: RefusalReason::NotReady, retry_after_ms: RETRY_AFTER_MS };
-const NO_QUORUM: Refusal =
-    Refusal { reason: RefusalReason::NoQuorum { group: ENTRY_GROUP }, ..NOT_READY };
-const INACTIVE: Refusal = Refusal { reason: RefusalReason::Inactive, ..NOT_READY };
+const NO_QUORUM: Refusal = Refusal {
+    reason: RefusalReason::NoQuorum { group: ENTRY_GROUP },
+    retry_after_ms: RETRY_AFTER_MS,
+};
+/// A member ends a status round sooner, unless its thread or its disk is blocked.
+const STATUS_TIMEOUT: Duration = Duration::from_millis(1200);
 
 /// A Borsh-encoded body, or a status with a message.
 type RouteResult = Result<Vec<u8>, (StatusCode, String)>;
@@ -63,8 +68,8 @@ pub fn build_router() -> Router<RelayHandle> {
 }
 
 /// Returns the health of every cascade whose entry group has this relay, or `None` if each answer
-/// would be `Overloaded`.
-pub fn list_health(relay: &RelayHandle) -> Option<HealthList> {
+/// would be `Overloaded`. With a nonce in `query`, that takes a round trip within each group.
+pub async fn list_health(relay: RelayHandle, query: HealthQuery) -> Option<HealthList> {
     let mut members = relay.list_members();
     members.retain(|member| is_entry_member(member));
     let is_overloaded = |member: &Arc<MemberHandle>| {
@@ -73,9 +78,37 @@ pub fn list_health(relay: &RelayHandle) -> Option<HealthList> {
             Some(Refusal { reason: RefusalReason::Overloaded, .. })
         )
     };
-    let answers = (members.iter())
-        .map(|member| (member.config.signer.committee.cascade, build_health(relay, member, false)));
-    (members.is_empty() || !members.iter().all(is_overloaded)).then(|| answers.collect())
+    if !members.is_empty() && members.iter().all(is_overloaded) {
+        return None;
+    }
+    let requests = members.iter().map(|member| request_status_proof(&relay, member, query));
+    let mut list = HealthList::default();
+    for (member, proof) in members.iter().zip(join_all(requests).await) {
+        let committee = &member.config.signer.committee;
+        let epoch =
+            proof.as_ref().and_then(|item| item.find_accepted_epoch(committee.fault_count()));
+        list.answers.insert(committee.cascade, build_health(&relay, member, false, epoch));
+        list.proofs.extend(proof.map(|proof| (committee.cascade, proof)));
+    }
+    Some(list)
+}
+
+/// After another refusal than `Inactive`, the source needs another gateway, and so asks one itself.
+async fn request_status_proof(
+    relay: &RelayHandle,
+    member: &MemberHandle,
+    query: HealthQuery,
+) -> Option<StatusProof> {
+    let request = Request::Status(query.nonce?);
+    if get_admission(relay, member, &member.get_status(), false)
+        .is_err_and(|refusal| refusal.reason != RefusalReason::Inactive)
+    {
+        return None;
+    }
+    match timeout(STATUS_TIMEOUT, member.send_request(request)).await {
+        Ok(Response::Status(proof)) => proof,
+        _ => None,
+    }
 }
 
 fn is_entry_member(member: &MemberHandle) -> bool {
@@ -88,7 +121,7 @@ async fn get_health(
     Query(HealthParameters { packet_format }): Query<HealthParameters>,
 ) -> RouteResult {
     let member = find_entry_member(&relay, cascade)?;
-    encode_health(&build_health(&relay, &member, false), packet_format)
+    encode_health(&build_health(&relay, &member, false, None), packet_format)
 }
 
 async fn get_stamped_health(
@@ -99,7 +132,7 @@ async fn get_stamped_health(
 ) -> RouteResult {
     let member = find_entry_member(&relay, cascade)?;
     let is_stamped = !stamp_load.is_excessive(Instant::now());
-    encode_health(&build_health(&relay, &member, is_stamped), packet_format)
+    encode_health(&build_health(&relay, &member, is_stamped, None), packet_format)
 }
 
 /// A client with another `packet_format` cannot decode the keys, so it gets a message to display.
@@ -119,24 +152,36 @@ async fn issue_challenge(Extension(challenge_slot): Extension<ChallengeSlot>) ->
     encode(&challenge_slot.issue_challenge())
 }
 
-fn build_health(relay: &RelayHandle, member: &MemberHandle, is_stamped: bool) -> Health {
-    let cascade = member.config.signer.committee.cascade;
-    let (status, directory) = (member.get_status(), relay.get_directory());
-    let offer = status.submission_epoch.and_then(|epoch| status.epoch_keys.get_key_value(&epoch));
-    let refusal = status.refusal.as_ref().filter(|_| !(is_stamped && status.is_accepting_stamps));
-    match (refusal, offer) {
-        // A member accepts until its group has decided the deactivation.
-        (Some(_), _) if !directory.is_cascade_active(cascade) => Health::Refusing(INACTIVE),
-        (Some(refusal), _) => Health::Refusing(refusal.clone()),
-        (None, None) => Health::Refusing(NOT_READY),
-        _ if has_too_few_links(member) => Health::Refusing(NO_QUORUM),
-        (None, Some((&epoch, keys))) => Health::Accepting {
-            epoch,
-            keys: keys.clone(),
-            opening_proof: status.opening_proof.clone(),
-            timestamps: member.select_timestamps(epoch),
-            directory_version: directory.version,
-        },
+fn get_admission(
+    relay: &RelayHandle,
+    member: &MemberHandle,
+    status: &MemberStatus,
+    is_stamped: bool,
+) -> Result<Epoch, Refusal> {
+    let epoch = status.get_admission(&relay.get_directory(), is_stamped)?;
+    if has_too_few_links(member) { Err(NO_QUORUM) } else { Ok(epoch) }
+}
+
+/// `signed_epoch` is the one that f+1 members offer. While an epoch closes, it may not be the member's own.
+fn build_health(
+    relay: &RelayHandle,
+    member: &MemberHandle,
+    is_stamped: bool,
+    signed_epoch: Option<Epoch>,
+) -> Health {
+    let status = member.get_status();
+    let epoch = match get_admission(relay, member, &status, is_stamped) {
+        Ok(epoch) => {
+            signed_epoch.filter(|item| status.epoch_keys.contains_key(item)).unwrap_or(epoch)
+        }
+        Err(refusal) => return Health::Refusing(refusal),
+    };
+    Health::Accepting {
+        epoch,
+        keys: status.epoch_keys[&epoch].clone(),
+        opening_proof: status.opening_proof.clone(),
+        timestamps: member.select_timestamps(epoch),
+        directory_version: relay.get_directory().version,
     }
 }
 
@@ -162,9 +207,8 @@ fn encode_if_ready(value: Option<impl borsh::BorshSerialize>) -> RouteResult {
 /// A crash closes a connection seconds before the member misses its heartbeats. A packet posted in
 /// between would stay pending until the group returns.
 fn has_too_few_links(member: &MemberHandle) -> bool {
-    let failures = member.transport.list_failures();
-    let failure_count = failures.iter().filter(|failure| failure.peer.group == ENTRY_GROUP).count();
-    failure_count > member.config.signer.committee.fault_count()
+    list_disconnected_members(&member.transport, ENTRY_GROUP).len()
+        > member.config.signer.committee.fault_count()
 }
 
 async fn get_epoch_keys(
@@ -242,6 +286,7 @@ fn encode_response(response: &Response) -> Vec<u8> {
     match response {
         Response::Submit(response) => encode(response),
         Response::Inclusion(response) => encode(response),
+        Response::Status(proof) => encode(proof),
     }
 }
 

@@ -8,9 +8,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
-use qmix_client::connection::HealthList;
-use qmix_client::tls::{HTTP_PROTOCOL, is_health_check};
-use qmix_protocol::context::encode;
+use qmix_client::connection::{HealthList, HealthQuery};
+use qmix_client::tls::{HTTP_PROTOCOL, parse_health_query};
 use rustls::ServerConfig;
 use rustls::server::Acceptor;
 use tokio::io::AsyncWriteExt;
@@ -30,14 +29,14 @@ pub struct PublicAcceptor {
     config: Arc<ServerConfig>,
     /// Selects an ALPN name, which tells the source that the answer follows.
     health_check_config: Arc<ServerConfig>,
-    check_health: Box<dyn Fn(SocketAddr) -> HealthAnswer + Send + Sync>,
+    check_health: Box<dyn Fn(SocketAddr, HealthQuery) -> HealthAnswer + Send + Sync>,
 }
 
 impl PublicAcceptor {
     /// `check_health` receives the client's address.
     pub fn new(
         identity: &TlsIdentity,
-        check_health: impl Fn(SocketAddr) -> HealthAnswer + Send + Sync + 'static,
+        check_health: impl Fn(SocketAddr, HealthQuery) -> HealthAnswer + Send + Sync + 'static,
     ) -> Self {
         let config = identity.build_public_server_config();
         let mut health_check_config = config.clone();
@@ -58,12 +57,12 @@ impl PublicAcceptor {
     ) -> Option<TlsStream<TcpStream>> {
         let mut handshake = LazyConfigAcceptor::new(Acceptor::default(), stream).await.ok()?;
         let (mut config, mut answer) = (&self.config, Vec::new());
-        if is_health_check(&handshake.client_hello()) {
-            let Some(health_list) = (self.check_health)(address).await else {
+        if let Some(query) = parse_health_query(&handshake.client_hello()) {
+            let Some(health_list) = (self.check_health)(address, query).await else {
                 handshake.io.write_all(ACCESS_DENIED_RECORD).await.ok();
                 return None;
             };
-            let body = encode(&health_list);
+            let body = health_list.encode();
             let length = u16::try_from(body.len()).ok()?.to_le_bytes();
             (config, answer) = (&self.health_check_config, [&length[..], &body].concat());
         }
@@ -79,8 +78,8 @@ impl PublicAcceptor {
 impl PublicAcceptor {
     /// For a server that is in no entry group.
     pub fn without_health(secret: &qmix_crypto::IdentitySecret) -> Self {
-        Self::new(&TlsIdentity::new(secret).unwrap(), |_| {
-            Box::pin(async { Some(HealthList::new()) })
+        Self::new(&TlsIdentity::new(secret).unwrap(), |_, _| {
+            Box::pin(async { Some(HealthList::default()) })
         })
     }
 }

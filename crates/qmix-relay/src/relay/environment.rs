@@ -1,11 +1,11 @@
 //! The dependencies of a relay, which the program that runs it supplies.
 
-use std::future::ready;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::Router;
+use qmix_client::connection::HealthQuery;
 use qmix_crypto::OneTimeSecret;
 use rand::TryRngCore;
 use rand::rngs::OsRng;
@@ -20,7 +20,8 @@ use crate::{HealthAnswer, RelayConfig, RelayHandle, build_router, gateway};
 /// Returns the routes of the HTTPS port.
 pub type RouterFactory = dyn Fn(&RelayHandle) -> Router + Send + Sync;
 /// Answers the health check in the TLS handshake of the client at the given address.
-pub type HealthChecker = dyn Fn(&RelayHandle, SocketAddr) -> HealthAnswer + Send + Sync;
+pub type HealthChecker =
+    dyn Fn(&RelayHandle, SocketAddr, HealthQuery) -> HealthAnswer + Send + Sync;
 
 #[derive(Clone)]
 pub struct Environment {
@@ -45,7 +46,9 @@ impl Environment {
             generate_key: Arc::new(|_| OneTimeSecret::generate(&mut OsRng.unwrap_err())),
             build_member: Arc::new(|member, _| member),
             build_router: Arc::new(build_router),
-            check_health: Arc::new(|relay, _| Box::pin(ready(gateway::list_health(relay)))),
+            check_health: Arc::new(|relay, _, query| {
+                Box::pin(gateway::list_health(relay.clone(), query))
+            }),
             report_event: Arc::new(log_event),
         }
     }

@@ -97,7 +97,7 @@ impl Relay {
             Server { acceptor, router, limits, metrics, uplink, spool: spool.clone() }
         };
         let acceptor =
-            PublicAcceptor::new(&services.tls, |_| Box::pin(ready(Some(Default::default()))));
+            PublicAcceptor::new(&services.tls, |_, _| Box::pin(ready(Some(Default::default()))));
         let upload_server = build_server(acceptor, gossip::build_router(gossip.clone()));
         let serve_uploads = upload_server.serve_clients(clone_listener(&public_listener)?);
         let interval = config.network.get_poll_interval();
@@ -130,8 +130,9 @@ impl Relay {
         let (scope, handle) = (&relay.scope, relay.handle.clone());
         let router = (environment.build_router)(&handle);
         let (gateway, check_health) = (handle.clone(), environment.check_health);
-        let acceptor =
-            PublicAcceptor::new(&services.tls, move |address| check_health(&gateway, address));
+        let acceptor = PublicAcceptor::new(&services.tls, move |address, query| {
+            check_health(&gateway, address, query)
+        });
         scope.spawn_task(build_server(acceptor, router).serve_clients(public_listener));
         scope.spawn_task(gossip.run_exchanges());
         let find_transport = move |cascade| Some(handle.get_member(cascade)?.transport.clone());

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use axum::Router;
 use axum::routing::get;
 use bytes::Bytes;
+use qmix_client::connection::HealthQuery;
 use qmix_client::connection::{Connection, ConnectionError, decode_body};
 use qmix_client::source::{RefusalError, Source};
 use qmix_client::stamp::{CHALLENGE_PATH, request_challenge};
-use qmix_client::tls::{HEALTH_CHECK_PROTOCOLS, build_client_config, get_server_name};
+use qmix_client::tls::{build_client_config, get_server_name};
 use qmix_crypto::SealContext;
 use qmix_crypto::packet::{BODY_BYTES, sign_packet};
 use qmix_protocol::api::{
@@ -165,7 +166,7 @@ async fn only_an_overload_refuses_health_checks_without_a_response() {
 
         let relay = network.get_descriptor(0);
         let mut config = build_client_config(relay.identity.signing_key);
-        config.alpn_protocols = HEALTH_CHECK_PROTOCOLS.map(Vec::from).into();
+        config.alpn_protocols = HealthQuery::default().list_protocols();
         let stream = TcpStream::connect(&relay.public_address).await.unwrap();
         let handshake = TlsConnector::from(Arc::new(config)).connect(get_server_name(), stream);
         assert_eq!(handshake.await.is_err(), reason == RefusalReason::Overloaded);

@@ -55,8 +55,8 @@ impl Session {
             }
             return Err(RefusalError::DirectoryOutdated { version, required_version });
         }
-        // The gateway's claim is unsigned, so it gets little time and alone cannot cause a refusal.
-        let Admission { gateway_directory_version: claimed_version, route, .. } = admission;
+        // The claim may be one member's lie, so it gets little time and alone cannot cause a refusal.
+        let Admission { claimed_directory_version: claimed_version, route, .. } = admission;
         if version < *claimed_version
             && !self.fetch_from_mirror(*claimed_version).await
             && let Some(cascade) = view.get_cascade(cascade)
@@ -149,7 +149,7 @@ impl Session {
         duration: Duration,
     ) -> Vec<VersionAnswer> {
         let query_version = |member| async move {
-            let mut connection = self.connect_member(cascade, member, false).await.ok()?;
+            let mut connection = self.connect_member(cascade, member, None).await.ok()?;
             let version = connection.request_value(MemberRequest::DirectoryVersion).await.ok()?;
             Some((version, connection))
         };

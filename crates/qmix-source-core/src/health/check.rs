@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 use qmix_protocol::{Epoch, MemberIndex, MemberSet, Time};
 
 use super::failures::{Failures, HealthFailure};
-use super::{Admission, EpochEvidence, Offer, OverloadPolicy, Route};
+use super::{Admission, Answer, EpochEvidence, Offer, OverloadPolicy, Route};
 use crate::directory::view::CascadeView;
-use crate::{Now, RefusalError, SourceCore, lock_value};
+use crate::{RefusalError, SourceCore, lock_value};
 
 pub(super) enum Step<'a> {
     /// These members get a request too. There may be none.
@@ -16,10 +16,27 @@ pub(super) enum Step<'a> {
     Finish(Result<Admission, RefusalError>),
 }
 
+/// The members that offer one epoch.
+#[derive(Default)]
+struct Votes {
+    /// Those that have answered on a connection.
+    offers: Vec<(MemberIndex, Offer)>,
+    /// Also those whose signed status has arrived.
+    members: MemberSet,
+    /// The highest claim, which is at least that of an honest member if there are f+1.
+    directory_version: u64,
+}
+
+impl Votes {
+    fn add_vote(&mut self, member: MemberIndex, directory_version: u64) {
+        self.members.insert(member);
+        self.directory_version = self.directory_version.max(directory_version);
+    }
+}
+
 pub(super) struct HealthCheck<'a> {
     source: &'a SourceCore,
     cascade: &'a CascadeView,
-    evidence: EpochEvidence,
     overload_policy: OverloadPolicy,
     /// In the order in which they are asked.
     members: &'a [MemberIndex],
@@ -29,8 +46,7 @@ pub(super) struct HealthCheck<'a> {
     /// The members that were awaited at the last hedge.
     overdue: MemberSet,
     suspects: MemberSet,
-    votes: BTreeMap<Epoch, Vec<(MemberIndex, Offer)>>,
-    proven_minutes: Vec<u32>,
+    votes: BTreeMap<Epoch, Votes>,
     failures: Failures<'a>,
     start_time: Time,
     hedge_time: Time,
@@ -45,13 +61,13 @@ impl<'a> HealthCheck<'a> {
         overload_policy: OverloadPolicy,
         now: Time,
     ) -> (Self, Step<'a>) {
-        let needs_votes =
-            evidence == EpochEvidence::Votes || (source.requires_votes && !source.reuses_votes);
-        let first_count = if needs_votes { cascade.entry_committee().fault_count() + 1 } else { 1 };
+        let first_count = match evidence {
+            EpochEvidence::SignedStatus => 1,
+            EpochEvidence::Votes => cascade.entry_committee().fault_count() + 1,
+        };
         let mut check = Self {
             source,
             cascade,
-            evidence: if needs_votes { EpochEvidence::Votes } else { evidence },
             overload_policy,
             members,
             asked_count: 0,
@@ -60,7 +76,6 @@ impl<'a> HealthCheck<'a> {
             overdue: MemberSet::EMPTY,
             suspects: MemberSet::EMPTY,
             votes: BTreeMap::new(),
-            proven_minutes: Vec::new(),
             failures: Failures::new(cascade),
             start_time: now,
             hedge_time: now + source.timing.health_hedge_delay,
@@ -86,43 +101,55 @@ impl<'a> HealthCheck<'a> {
         self.ask_members(self.get_fault_count().saturating_sub(failure_count).max(1))
     }
 
-    pub fn handle_offer(&mut self, now: Now, member: MemberIndex, offer: Offer) -> Step<'a> {
-        let (epoch, history) = (offer.epoch.epoch, &self.cascade.history);
-        let fault_count = self.get_fault_count();
+    pub fn handle_answer(&mut self, now: Time, member: MemberIndex, answer: Answer) -> Step<'a> {
         self.awaited.remove(member);
+        for (signer, status) in answer.statuses {
+            match status.admission {
+                Ok(epoch) => {
+                    self.votes.entry(epoch).or_default().add_vote(signer, status.directory_version)
+                }
+                Err(reason) => self.failures.add_failure(signer, HealthFailure::Refused(reason)),
+            }
+        }
+        match answer.offer {
+            Ok(offer) => self.handle_offer(now, member, offer),
+            Err(failure) => self.handle_failure(member, failure),
+        }
+    }
+
+    fn handle_offer(&mut self, now: Time, member: MemberIndex, offer: Offer) -> Step<'a> {
+        let fault_count = self.get_fault_count();
         self.suspects.remove(member);
-        self.proven_minutes.extend(offer.proven_minute);
-        if offer.directory_version <= self.source.network.get_version() {
-            history.record_vote(member, epoch, offer.connection.handshake_time);
+        let votes = self.votes.entry(offer.epoch.epoch).or_default();
+        votes.add_vote(member, offer.directory_version);
+        votes.offers.push((member, offer));
+        if votes.members.len() > fault_count {
+            let votes = std::mem::take(votes);
+            return Step::Finish(Ok(self.build_admission(votes)));
         }
-        let is_proof_sufficient = offer.is_proven_open
-            && self.evidence == EpochEvidence::ProofOrVotes
-            && (!self.source.requires_votes
-                || history.count_recent_votes(now, epoch) > fault_count)
-            && !self.failures.has_outage_claim();
-        let voters = self.votes.entry(epoch).or_default();
-        voters.push((member, offer));
-        if voters.len() > fault_count || is_proof_sufficient {
-            let voters = std::mem::take(voters);
-            self.source.network.clock.adjust_time(now, &self.proven_minutes, fault_count);
-            return Step::Finish(Ok(self.build_admission(voters)));
+        // A member that has signed may be asked again, so only answers on connections count here.
+        let expected_count = votes.offers.len() + self.awaited.difference(self.overdue).len();
+        if self.failures.is_conclusive() {
+            return self.fail_check();
         }
-        let expected_count = voters.len() + self.awaited.difference(self.overdue).len();
         // The cascade is not overloaded, and the awaited members may be silent.
-        self.hedge_time = self.hedge_time.min(now.time + self.source.timing.health_hedge_delay);
+        self.hedge_time = self.hedge_time.min(now + self.source.timing.health_hedge_delay);
         self.ask_members((fault_count + 1).saturating_sub(expected_count))
     }
 
-    pub fn handle_failure(&mut self, member: MemberIndex, failure: HealthFailure) -> Step<'a> {
-        self.awaited.remove(member);
+    fn handle_failure(&mut self, member: MemberIndex, failure: HealthFailure) -> Step<'a> {
         self.suspects.insert(member);
         let is_trusted =
             self.overload_policy == OverloadPolicy::TrustOneMember && failure.is_overload();
+        let is_refusal = failure.is_about_cascade() && failure.get_reason().is_some();
         self.failures.add_failure(member, failure);
         if is_trusted || self.failures.is_conclusive() {
             return self.fail_check();
         }
-        self.ask_members(1)
+        // If the cascade refuses, the next round trip should prove that.
+        let expected_count = self.failures.count_cascade_failures() + self.awaited.len();
+        let missing_count = (self.get_fault_count() + 1).saturating_sub(expected_count);
+        self.ask_members(if is_refusal { missing_count.max(1) } else { 1 })
     }
 
     /// Every member has answered, without a decision.
@@ -141,14 +168,14 @@ impl<'a> HealthCheck<'a> {
         Step::Ask(members)
     }
 
-    /// `voters` have offered one epoch, and the last of them has decided the check.
-    fn build_admission(&self, mut voters: Vec<(MemberIndex, Offer)>) -> Admission {
+    fn build_admission(&self, votes: Votes) -> Admission {
+        let Votes { offers: mut voters, directory_version, .. } = votes;
         let epoch = voters.last().expect("there is a voter").1.epoch.clone();
         // The order of the answers would let a member choose to get a post.
         voters.sort_by_key(|(member, _)| self.members.iter().position(|item| item == member));
-        // The highest claim is at least that of an honest voter.
-        let index =
-            (0..voters.len()).min_by_key(|&index| Reverse(voters[index].1.directory_version));
+        // A newer directory is fetched from the gateway first.
+        let rank_offer = |offer: &Offer| Reverse((offer.directory_version, offer.has_statuses));
+        let index = (0..voters.len()).min_by_key(|&index| rank_offer(&voters[index].1));
         let (member, offer) = voters.remove(index.expect("there is a voter"));
         let other_voters = voters.into_iter().map(|(member, offer)| (member, offer.connection));
         let route = Route {
@@ -159,15 +186,11 @@ impl<'a> HealthCheck<'a> {
             is_replacement: false,
             needs_stamps: self.overload_policy == OverloadPolicy::UseStamps,
         };
-        Admission { epoch, route, gateway_directory_version: offer.directory_version }
+        Admission { epoch, route, claimed_directory_version: directory_version }
     }
 
     fn fail_check(&self) -> Step<'a> {
         let (failures, network) = (&self.failures, &self.source.network);
-        // On a slow link, more requests after each timeout would cause further ones.
-        if failures.has_outage_claim() {
-            self.cascade.history.clear_votes();
-        }
         if failures.includes_honest_member(HealthFailure::is_authenticated_overload) {
             network.record_overload();
         } else if failures.includes_honest_member(HealthFailure::is_overload) {

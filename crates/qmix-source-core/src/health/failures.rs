@@ -14,6 +14,8 @@ pub(crate) enum HealthFailure {
     Connection(#[from] TransportError),
     #[error("the epoch keys lack a valid certificate")]
     InvalidKeys,
+    #[error("the signed status is not valid for this connection's nonce")]
+    InvalidStatus,
     #[error("the epoch keys are for packet format 1")]
     OutdatedFormat,
 }
@@ -39,7 +41,7 @@ impl HealthFailure {
     }
 
     /// An honest member whose own lane is stopped is not ready, while the others take packets.
-    fn is_about_cascade(&self) -> bool {
+    pub fn is_about_cascade(&self) -> bool {
         !matches!(self, Self::Refused(RefusalReason::NotReady))
     }
 }
@@ -54,7 +56,9 @@ impl<'a> Failures<'a> {
         Self { cascade, items: Vec::new() }
     }
 
+    /// It replaces an earlier failure of `member`.
     pub fn add_failure(&mut self, member: MemberIndex, failure: HealthFailure) {
+        self.items.retain(|(other, _)| *other != member);
         self.items.push((member, failure));
     }
 
@@ -78,12 +82,6 @@ impl<'a> Failures<'a> {
         self.includes_honest_member(|failure| {
             failure.is_about_cascade() && failure.get_reason().as_ref() == Some(reason)
         })
-    }
-
-    /// Returns whether a member says that the cascade cannot deliver, which a Byzantine one may deny.
-    pub fn has_outage_claim(&self) -> bool {
-        use RefusalReason::{DiskLow, NoQuorum};
-        self.iter_reasons().any(|reason| matches!(reason, NoQuorum { .. } | DiskLow { .. }))
     }
 
     /// Returns whether f+1 members rule the cascade out, and no lie can have changed the reason.

@@ -2,39 +2,35 @@
 
 pub mod cascade_history;
 mod check;
-pub mod clock;
 pub mod congestion;
 mod failures;
 
-use std::ops::Range;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures_util::StreamExt;
 use futures_util::future::{join_all, select_ok};
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use qmix_protocol::api::{Health, Refusal, RefusalReason};
 use qmix_protocol::packet_format::PacketFormat;
+use qmix_protocol::signed_status::{EntryStatus, StatusNonce};
 use qmix_protocol::{CascadeId, MemberIndex, MemberSet, Time};
 use rand::Rng;
 
 use crate::directory::view::CascadeView;
 use crate::source::Session;
 use crate::task::connection::Connection;
-use crate::{RefusalError, VerifiedEpoch, lock_value};
+use crate::{HealthQuery, RefusalError, VerifiedEpoch, lock_value};
 use check::{HealthCheck, Step};
 use congestion::HealthRequest;
 use failures::HealthFailure;
 
-/// The limit on a timestamp's age allows for clocks that are an hour apart. It is drawn for each
-/// check, so that a gateway cannot read the source's clock from the result.
-const MAX_TIMESTAMP_AGE_MINUTES: Range<i64> = 90..120;
-
-/// What a source accepts as evidence that an epoch is the one for new packets.
+/// How a source learns that f+1 members offer an epoch for new packets.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum EpochEvidence {
-    /// One member's proof that the epoch has opened and did not close long ago, or `Votes`.
-    ProofOrVotes,
-    /// f+1 members name it.
+    /// One gateway collects their signatures on the source's nonce. If it fails to, others are asked.
+    SignedStatus,
+    /// The source connects to f+1 members.
     Votes,
 }
 
@@ -53,8 +49,8 @@ pub(crate) enum OverloadPolicy {
 pub(crate) struct Admission {
     pub epoch: Arc<VerifiedEpoch>,
     pub route: Route,
-    /// The version that the gateway claims to serve.
-    pub gateway_directory_version: u64,
+    /// The highest version that one of the f+1 members claims to serve.
+    pub claimed_directory_version: u64,
 }
 
 /// Where to post first.
@@ -87,11 +83,17 @@ impl Route {
 
 struct Offer {
     epoch: Arc<VerifiedEpoch>,
-    is_proven_open: bool,
-    /// A time that f+1 members have signed.
-    proven_minute: Option<u32>,
     directory_version: u64,
+    /// The member has collected f+1 signed statuses, so it is not cut off from its group.
+    has_statuses: bool,
     connection: Connection,
+}
+
+/// What one member has sent in reply to a health check.
+struct Answer {
+    offer: Result<Offer, HealthFailure>,
+    /// The verified statuses of any members of the group.
+    statuses: BTreeMap<MemberIndex, EntryStatus>,
 }
 
 impl Session {
@@ -107,7 +109,7 @@ impl Session {
         let policy = OverloadPolicy::RequireVotes;
         let admission = match self.check_health_with(cascade, &members, evidence, policy).await {
             Err(error) if error.is_overload() => {
-                self.check_stamped_health(cascade, &members, evidence).await.ok_or(error)
+                self.check_stamped_health(cascade, &members).await.ok_or(error)
             }
             result => result,
         };
@@ -131,12 +133,12 @@ impl Session {
         &self,
         cascade: &CascadeView,
         members: &[MemberIndex],
-        evidence: EpochEvidence,
     ) -> Option<Admission> {
         if self.stamp_hash_count == 0 {
             return None;
         }
-        self.check_health_with(cascade, members, evidence, OverloadPolicy::UseStamps).await.ok()
+        let (evidence, policy) = (EpochEvidence::Votes, OverloadPolicy::UseStamps);
+        self.check_health_with(cascade, members, evidence, policy).await.ok()
     }
 
     /// Like [`Self::check_health`], but asks `members` in their order.
@@ -147,24 +149,27 @@ impl Session {
         evidence: EpochEvidence,
         overload_policy: OverloadPolicy,
     ) -> Result<Admission, RefusalError> {
-        let _guard = self.reuses_votes.then(|| self.network.congestion.add_check(cascade.id));
+        let _guard = self.tracks_congestion.then(|| self.network.congestion.add_check(cascade.id));
         let now = self.io.get_time();
         let (mut check, mut step) =
             HealthCheck::start(self, cascade, members, evidence, overload_policy, now);
-        let is_stamped = overload_policy == OverloadPolicy::UseStamps;
+        let draw_query = || {
+            let nonce = (evidence == EpochEvidence::SignedStatus)
+                .then(|| StatusNonce(self.io.lock_rng().random()));
+            (overload_policy != OverloadPolicy::UseStamps).then_some(HealthQuery { nonce })
+        };
         let mut requests = FuturesUnordered::new();
         loop {
             match step {
                 Step::Finish(result) => return result,
                 Step::Ask(members) => requests.extend(members.iter().map(|&member| async move {
-                    (member, self.request_offer(cascade, member, is_stamped).await)
+                    (member, self.request_answer(cascade, member, draw_query()).await)
                 })),
             }
             step = match self.io.run_until(Some(check.poll_timeout()), requests.next()).await {
-                Some(Some((member, Ok(offer)))) => {
-                    check.handle_offer(self.io.get_now(), member, offer)
+                Some(Some((member, answer))) => {
+                    check.handle_answer(self.io.get_time(), member, answer)
                 }
-                Some(Some((member, Err(failure)))) => check.handle_failure(member, failure),
                 Some(None) => check.handle_last_answer(),
                 None => check.handle_timeout(self.io.get_time()),
             };
@@ -178,7 +183,7 @@ impl Session {
         let view = self.network.get_view();
         let Some(cascade) = view.get_cascade(id) else { return };
         let request_report = |member| async move {
-            self.connect_member(cascade, member, false).await?.request_health(id, false).await
+            self.connect_member(cascade, member, None).await?.request_health(id, false).await
         };
         let requests = members.iter().map(|member| {
             self.io.run_with_timeout(self.timing.health_timeout, request_report(member))
@@ -204,8 +209,11 @@ impl Session {
         }
         let committee = cascade.entry_committee();
         let members = self.shuffle_members(committee.members());
-        let requests = (members[..=committee.fault_count()].iter())
-            .map(|&member| Box::pin(self.request_offer(cascade, member, false)));
+        let request_offer = |&member| {
+            let answer = self.request_answer(cascade, member, Some(HealthQuery::default()));
+            Box::pin(answer.map(|answer| answer.offer))
+        };
+        let requests = members[..=committee.fault_count()].iter().map(request_offer);
         let result =
             self.io.run_with_timeout(self.timing.health_hedge_delay, select_ok(requests)).await;
         let has_offer = matches!(result, Some(Ok(_)));
@@ -217,14 +225,45 @@ impl Session {
         self.check_health(cascade, EpochEvidence::Votes).await.ok()
     }
 
-    async fn request_offer(
+    /// Without a `query` in the handshake, it asks whether `member` takes packets with stamps.
+    async fn request_answer(
         &self,
         cascade: &CascadeView,
         member: MemberIndex,
-        is_stamped: bool,
-    ) -> Result<Offer, HealthFailure> {
-        // Only a page with cover has slots to skip.
-        let request = self.reuses_votes.then(|| {
+        query: Option<HealthQuery>,
+    ) -> Answer {
+        let mut statuses = BTreeMap::new();
+        let offer = async {
+            let (health, mut connection) = self.request_health(cascade, member, query).await?;
+            if let Some(nonce) = query.and_then(|query| query.nonce)
+                && let Some(proof) = connection.take_status_proof(cascade.id)
+            {
+                let result = proof.verify(cascade.entry_committee(), nonce);
+                statuses = result.ok_or(HealthFailure::InvalidStatus)?;
+            }
+            match health {
+                Health::Refusing(refusal) => Err(HealthFailure::Refused(refusal.reason)),
+                Health::Accepting { keys, .. } if keys.get_packet_format() == PacketFormat::V1 => {
+                    Err(HealthFailure::OutdatedFormat)
+                }
+                Health::Accepting { epoch, keys, directory_version, .. } => {
+                    let epoch = cascade.verify_keys(&self.io, epoch, keys).await;
+                    let epoch = epoch.ok_or(HealthFailure::InvalidKeys)?;
+                    let has_statuses = statuses.len() > cascade.entry_committee().fault_count();
+                    Ok(Offer { epoch, directory_version, has_statuses, connection })
+                }
+            }
+        };
+        Answer { offer: offer.await, statuses }
+    }
+
+    async fn request_health(
+        &self,
+        cascade: &CascadeView,
+        member: MemberIndex,
+        query: Option<HealthQuery>,
+    ) -> Result<(Health, Connection), HealthFailure> {
+        let request = self.tracks_congestion.then(|| {
             self.network.congestion.add_request(HealthRequest {
                 cascade: cascade.id,
                 fault_count: cascade.entry_committee().fault_count(),
@@ -232,33 +271,11 @@ impl Session {
                 start_time: self.io.get_time(),
             })
         });
-        let mut connection = self.connect_member(cascade, member, !is_stamped).await?;
-        let health = connection.request_health(cascade.id, is_stamped).await?;
+        let mut connection = self.connect_member(cascade, member, query).await?;
+        let health = connection.request_health(cascade.id, query.is_none()).await?;
         if let Some(request) = request {
             self.network.congestion.record_answer(self.io.get_time(), &request);
         }
-        match health {
-            Health::Refusing(refusal) => Err(HealthFailure::Refused(refusal.reason)),
-            Health::Accepting { keys, .. } if keys.get_packet_format() == PacketFormat::V1 => {
-                Err(HealthFailure::OutdatedFormat)
-            }
-            Health::Accepting { epoch, keys, opening_proof, timestamps, directory_version } => {
-                let proven_minute = cascade.verify_timestamps(epoch, &timestamps);
-                let age = proven_minute
-                    .map(|minute| self.network.clock.get_age_minutes(self.io.get_now(), minute));
-                let is_recent = age.is_some_and(|age| {
-                    age <= self.io.lock_rng().random_range(MAX_TIMESTAMP_AGE_MINUTES)
-                });
-                let is_proven_open = match opening_proof {
-                    Some(proof) if is_recent && proof.statement.epoch == epoch => {
-                        cascade.verify_receipt_certificate(&self.io, &proof).await
-                    }
-                    _ => false,
-                };
-                let epoch = cascade.verify_keys(&self.io, epoch, keys).await;
-                let epoch = epoch.ok_or(HealthFailure::InvalidKeys)?;
-                Ok(Offer { epoch, is_proven_open, proven_minute, directory_version, connection })
-            }
-        }
+        Ok((health, connection))
     }
 }

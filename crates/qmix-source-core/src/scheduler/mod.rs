@@ -89,8 +89,8 @@ pub struct SchedulerCore<E> {
 
 impl<E: Clone> SchedulerCore<E> {
     pub fn new(rng: BoxedRng, source: SourceCore, cover_mode: CoverMode) -> Self {
-        let reuses_votes = cover_mode != CoverMode::Off;
-        let source = SourceCore { requires_votes: true, reuses_votes, ..source };
+        let tracks_congestion = cover_mode != CoverMode::Off;
+        let source = SourceCore { tracks_congestion, ..source };
         let pacing = Pacing::select(cover_mode, &source.get_directory(), source.has_proxy);
         Self {
             source,

@@ -1,16 +1,17 @@
 //! A task's handle of a connection that its driver holds.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use qmix_protocol::CascadeId;
 use qmix_protocol::api::Health;
 use qmix_protocol::directory::RelayDescriptor;
+use qmix_protocol::signed_status::StatusProof;
 
+use super::handshake::{HealthList, HealthQuery};
 use super::io::Io;
-use super::operation::{ConnectionId, HealthList, Operation, TransportError, TransportErrorKind};
+use super::operation::{ConnectionId, Operation, TransportError, TransportErrorKind};
 use super::request::MemberRequest;
 
 /// Dropping it closes the connection.
@@ -19,32 +20,24 @@ pub struct Connection {
     id: ConnectionId,
     pub relay: Arc<RelayDescriptor>,
     health_list: HealthList,
-    /// The Unix time at which the TLS handshake began, which every answer follows. It excludes the wait
-    /// for a Tor circuit.
-    pub handshake_time: Duration,
 }
 
 impl Connection {
     /// The result needs [`Self::run_handshake`] before any request.
     pub async fn open(io: &Io, relay: Arc<RelayDescriptor>) -> Result<Self, TransportError> {
-        let (connection, (health_list, handshake_time)) =
-            (ConnectionId(io.allocate_id()), Default::default());
-        let handle = Self {
-            io: io.clone(),
-            id: connection,
-            relay: relay.clone(),
-            health_list,
-            handshake_time,
-        };
+        let (connection, health_list) = (ConnectionId(io.allocate_id()), Default::default());
+        let handle = Self { io: io.clone(), id: connection, relay: relay.clone(), health_list };
         io.execute(|responder| Operation::Connect { connection, relay, responder }).await?;
         Ok(handle)
     }
 
-    pub async fn run_handshake(&mut self, is_health_check: bool) -> Result<(), TransportError> {
+    pub async fn run_handshake(
+        &mut self,
+        health_query: Option<HealthQuery>,
+    ) -> Result<(), TransportError> {
         let (connection, relay) = (self.id, self.relay.clone());
-        self.handshake_time = self.io.get_now().unix_time;
         let build_operation =
-            |responder| Operation::Handshake { connection, relay, is_health_check, responder };
+            |responder| Operation::Handshake { connection, relay, health_query, responder };
         self.health_list = self.io.execute(build_operation).await?;
         Ok(())
     }
@@ -55,10 +48,15 @@ impl Connection {
         cascade: CascadeId,
         is_stamped: bool,
     ) -> Result<Health, TransportError> {
-        match self.health_list.remove(&cascade) {
+        match self.health_list.answers.remove(&cascade) {
             Some(health) => Ok(health),
             None => self.request_value(MemberRequest::Health { cascade, is_stamped }).await,
         }
+    }
+
+    /// Returns the proof that came with the handshake.
+    pub fn take_status_proof(&mut self, cascade: CascadeId) -> Option<StatusProof> {
+        self.health_list.proofs.remove(&cascade)
     }
 
     pub async fn request_bytes(&mut self, request: MemberRequest) -> Result<Bytes, TransportError> {

@@ -6,6 +6,7 @@
 
 pub mod connection;
 pub mod executor;
+pub mod handshake;
 pub mod io;
 pub mod operation;
 pub mod request;

@@ -1,22 +1,18 @@
 //! What a task asks of its driver. No operation has a timeout: the task cancels it instead.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_channel::oneshot;
-use qmix_protocol::api::Health;
+use qmix_protocol::Time;
 use qmix_protocol::directory::{Directory, RelayDescriptor};
-use qmix_protocol::{CascadeId, Time};
 
 use super::Event;
+use super::handshake::{HealthList, HealthQuery};
 use super::request::MemberRequest;
 use crate::{
     Challenge, DriverError, InputError, MirrorScope, Packet, Payload, Saved, VerifiedEpoch,
 };
-
-/// The health of each cascade whose entry group has a relay.
-pub type HealthList = BTreeMap<CascadeId, Health>;
 
 /// Unique within one task. No two tasks share a connection, since its member could link them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -35,7 +31,7 @@ pub enum Operation {
         connection: ConnectionId,
         relay: Arc<RelayDescriptor>,
         /// Asks for the health answers. The list is empty if the member sends none.
-        is_health_check: bool,
+        health_query: Option<HealthQuery>,
         responder: Responder<Result<HealthList, TransportError>>,
     },
     /// Returns the body of a successful response.

@@ -13,7 +13,7 @@ use crate::{
     OperationId, Packet, SourceCore, Submission, Task, decode_entry_file,
 };
 
-/// The time for a TCP handshake, a TLS handshake or a request.
+/// The time for a TCP handshake, a TLS handshake, a status round or a request.
 const ROUND_TRIP: Duration = Duration::from_millis(100);
 const COMPUTE_DURATION: Duration = Duration::from_millis(2);
 
@@ -59,8 +59,7 @@ pub struct Driver<T> {
 impl<T> Driver<T> {
     pub fn new(seed: u64, faults: &[Behavior]) -> Self {
         let group = Group::new(faults);
-        let mut source = SourceCore::new(group.directory.clone(), false);
-        source.requires_votes = true;
+        let source = SourceCore::new(group.directory.clone(), false);
         Self {
             now: Time::default(),
             group,
@@ -184,8 +183,14 @@ impl<T> Driver<T> {
                 record_step(Step::Connect(member));
                 (ROUND_TRIP, responder.complete(Ok(())))
             }
-            Operation::Handshake { responder, .. } => {
-                (ROUND_TRIP, responder.complete(Ok(HealthList::new())))
+            Operation::Handshake { connection, health_query, responder, .. } => {
+                let nonce = health_query.and_then(|query| query.nonce);
+                let list = match health_query {
+                    Some(_) => self.group.answer_handshake(connections[&connection], nonce)?,
+                    None => HealthList::default(),
+                };
+                let round_trip_count = 1 + u32::from(nonce.is_some());
+                (ROUND_TRIP * round_trip_count, responder.complete(Ok(list)))
             }
             Operation::Request { connection, request, responder } => {
                 let member = connections[&connection];

@@ -19,9 +19,12 @@ use qmix_protocol::directory::{
 };
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::packet_format::DirectorySummary;
+use qmix_protocol::signed_status::{
+    EntryStatus, SignedStatus, StatusNonce, StatusProof, StatusStatement,
+};
 use qmix_protocol::{CascadeId, Epoch, MemberIndex, MemberSet};
 
-use crate::{MemberRequest, Packet};
+use crate::{HealthList, MemberRequest, Packet};
 
 pub const NETWORK: Digest = Digest([7; 32]);
 pub const MAILBOX: &str = "desk";
@@ -42,6 +45,23 @@ pub enum Behavior {
     FalselyExclude,
     /// Takes only packets with a stamp.
     Overloaded,
+    /// Offers the previous epoch with this proof, and answers no post.
+    OfferClosedEpoch(FalseProof),
+    /// Sends no signed status.
+    OmitStatus,
+}
+
+/// What two cheaters can show without the help of an honest member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FalseProof {
+    /// A valid one for another nonce.
+    Replayed,
+    /// Their own two statuses.
+    TooFewSigners,
+    /// Those, and an honest member's status with a cheater's signature.
+    ForgedSignature,
+    /// Those, and an honest member's signature on the open epoch.
+    AlteredStatus,
 }
 
 pub struct Group {
@@ -105,25 +125,82 @@ impl Group {
         }
     }
 
+    fn assign_behavior(&mut self, member: MemberIndex) -> Behavior {
+        if !self.assigned_behaviors.contains_key(&member) {
+            self.assigned_behaviors.extend(self.faults.pop_front().map(|fault| (member, fault)));
+        }
+        *self.assigned_behaviors.get(&member).unwrap_or(&self.default_behavior)
+    }
+
+    /// Returns `None` if `member` never answers.
+    pub fn answer_handshake(
+        &mut self,
+        member: MemberIndex,
+        nonce: Option<StatusNonce>,
+    ) -> Option<HealthList> {
+        let behavior = self.assign_behavior(member);
+        let (health, nonce) = match behavior {
+            Behavior::Silent => return None,
+            Behavior::Overloaded => (Health::Refusing(OVERLOADED), None),
+            Behavior::OmitStatus => (self.build_offer(self.epoch), None),
+            Behavior::OfferClosedEpoch(_) => (self.build_offer(Epoch(self.epoch.0 - 1)), nonce),
+            _ => (self.build_offer(self.epoch), nonce),
+        };
+        let proof = nonce.map(|nonce| (CascadeId(0), self.build_proof(member, behavior, nonce)));
+        Some(HealthList {
+            answers: [(CascadeId(0), health)].into(),
+            proofs: proof.into_iter().collect(),
+        })
+    }
+
+    /// The signers are `gateway` and the two members after it.
+    fn build_proof(
+        &self,
+        gateway: MemberIndex,
+        behavior: Behavior,
+        nonce: StatusNonce,
+    ) -> StatusProof {
+        let defect =
+            if let Behavior::OfferClosedEpoch(defect) = behavior { Some(defect) } else { None };
+        let nonce = if defect == Some(FalseProof::Replayed) { StatusNonce([0; 16]) } else { nonce };
+        let tree = MerkleTree::new(vec![Digest([1; 32]), nonce.compute_leaf()]);
+        let build_status = |epoch| EntryStatus {
+            admission: Ok(epoch),
+            directory_version: 1,
+            open_set_sequence: 0,
+        };
+        let status = build_status(Epoch(self.epoch.0 - u64::from(defect.is_some())));
+        let sign_status = |offset: u8| {
+            let member = MemberIndex((gateway.0 + offset) % 7);
+            let (signer, signed_status) = match (offset, defect) {
+                (2, Some(FalseProof::TooFewSigners)) => return None,
+                (2, Some(FalseProof::ForgedSignature)) => (gateway, status.clone()),
+                (2, Some(FalseProof::AlteredStatus)) => (member, build_status(self.epoch)),
+                _ => (member, status.clone()),
+            };
+            let statement = StatusStatement { root: tree.root(), status: &signed_status };
+            let signature = self.signers[signer.index()].sign(&statement);
+            Some((member, SignedStatus { status: status.clone(), signature }))
+        };
+        StatusProof { path: tree.get_proof(1), statuses: (0..3).filter_map(sign_status).collect() }
+    }
+
     /// Returns `None` if `member` never answers.
     pub fn answer_request(
         &mut self,
         member: MemberIndex,
         request: MemberRequest,
     ) -> Option<Vec<u8>> {
-        if !self.assigned_behaviors.contains_key(&member) {
-            self.assigned_behaviors.extend(self.faults.pop_front().map(|fault| (member, fault)));
-        }
-        let behavior = *self.assigned_behaviors.get(&member).unwrap_or(&self.default_behavior);
+        let behavior = self.assign_behavior(member);
         Some(match (request, behavior) {
-            (_, Behavior::Silent) | (MemberRequest::Post { .. }, Behavior::Censor) => return None,
-            (MemberRequest::Health { is_stamped: false, .. }, Behavior::Overloaded) => {
-                encode(&Health::Refusing(OVERLOADED))
+            (_, Behavior::Silent)
+            | (MemberRequest::Post { .. }, Behavior::Censor | Behavior::OfferClosedEpoch(_)) => {
+                return None;
             }
             (MemberRequest::Post { stamp: None, .. }, Behavior::Overloaded) => {
                 encode(&SubmitResponse::Refused(OVERLOADED))
             }
-            (MemberRequest::Health { .. }, _) => encode(&self.build_offer()),
+            (MemberRequest::Health { .. }, _) => encode(&self.build_offer(self.epoch)),
             (MemberRequest::Challenge, _) => encode(&[0u8; 32]),
             (MemberRequest::Post { packet, .. }, _)
                 if behavior == Behavior::FalselyExclude || packet.epoch < self.epoch =>
@@ -140,8 +217,7 @@ impl Group {
         })
     }
 
-    fn build_offer(&mut self) -> Health {
-        let epoch = self.epoch;
+    fn build_offer(&mut self, epoch: Epoch) -> Health {
         if !self.keys.contains_key(&epoch) {
             let layout = self.signers[0].committee.layout;
             let context = LayerContext { network: NETWORK, cascade: 0, group: 0, epoch: epoch.0 };

@@ -1,5 +1,5 @@
 //! One tip, from the health check to the receipt. An honest group's health check passes at 302 ms:
-//! three round trips, and the verification of the keys.
+//! three round trips, one of them within the group, and the verification of the keys.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use qmix_crypto::TipId;
 use qmix_protocol::api::Receipt;
 
 use super::driver::{Driver, Step, to_time};
-use super::group::{Behavior, MAILBOX};
+use super::group::{Behavior, FalseProof, MAILBOX};
 use crate::{
     ContentKind, EntryUse, Event, InputError, RefusalError, Saved, SendError, Submission, Tip,
 };
@@ -37,10 +37,10 @@ fn run_until_stored(driver: &mut SendDriver) {
 }
 
 #[test]
-fn tip_takes_three_connections_and_one_post_and_is_reported_before_its_removal() {
+fn tip_takes_one_connection_and_one_post_and_is_reported_before_its_removal() {
     let mut driver = start_tip(0, &[], MAILBOX);
     let saved = driver.finish_task().unwrap();
-    assert_eq!((list_connection_times(&driver), driver.list_post_times()), (vec![0; 3], vec![402]));
+    assert_eq!((list_connection_times(&driver), driver.list_post_times()), (vec![0], vec![402]));
     assert_eq!(driver.group.included, [saved.packet]);
     assert!(matches!(driver.trace[..], [.., (_, Step::Report), (_, Step::Remove)]));
 }
@@ -81,8 +81,37 @@ fn packet_that_cannot_be_stored_is_not_posted() {
 fn silent_members_cost_one_hedge_delay() {
     let mut driver = start_tip(0, &[Behavior::Silent; 2], MAILBOX);
     driver.finish_task().unwrap();
-    assert_eq!(list_connection_times(&driver), [0, 0, 0, 1500, 1500]);
-    assert_eq!(driver.list_post_times(), [1900]);
+    assert_eq!(list_connection_times(&driver), [0, 1500, 1500]);
+    assert_eq!(driver.list_post_times(), [1902]);
+}
+
+#[test]
+fn no_false_proof_makes_a_source_build_a_packet_for_a_closed_epoch() {
+    use FalseProof::*;
+    for defect in [Replayed, TooFewSigners, ForgedSignature, AlteredStatus] {
+        let mut driver = start_tip(0, &[Behavior::OfferClosedEpoch(defect)], MAILBOX);
+        let saved = driver.finish_task().unwrap();
+        assert_eq!(driver.list_distinct_packets(), [saved.packet], "{defect:?}");
+        assert!(
+            driver.list_post_times()[0] < 750,
+            "{defect:?} has cost more than one health check"
+        );
+    }
+}
+
+#[test]
+fn three_members_are_asked_if_none_sends_a_status() {
+    let mut driver = start_tip(0, &[Behavior::OmitStatus; 7], MAILBOX);
+    driver.finish_task().unwrap();
+    assert_eq!(list_connection_times(&driver), [0, 302, 302]);
+    assert_eq!(driver.list_post_times(), [702]);
+}
+
+#[test]
+fn refusal_of_a_cascade_takes_two_rounds_of_connections() {
+    let mut driver = start_tip(0, &[Behavior::Overloaded; 7], MAILBOX);
+    driver.finish_task().unwrap();
+    assert_eq!(list_connection_times(&driver)[..4], [0, 300, 300, 600]);
 }
 
 #[test]
@@ -90,7 +119,7 @@ fn censored_packet_goes_to_two_more_members_when_the_budget_ends() {
     for seed in 0..10 {
         let mut driver = start_tip(seed, &[Behavior::Censor; 2], MAILBOX);
         driver.finish_task().unwrap();
-        assert_eq!(list_connection_times(&driver)[3..], [3700, 3700]);
+        assert_eq!(list_connection_times(&driver), [0, 3700, 3700]);
         assert_eq!(driver.list_post_times(), [402, 3900, 3900]);
         assert_eq!(driver.list_distinct_packets().len(), 1);
     }

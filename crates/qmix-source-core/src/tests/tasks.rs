@@ -53,7 +53,7 @@ fn concurrent_refreshes_wait_for_the_mirror_one_after_another() {
 
 #[test]
 fn tasks_share_a_verification_and_repeat_that_of_a_dropped_one() {
-    for (is_dropped, expected_times) in [(false, vec![300]), (true, vec![300, 301])] {
+    for (is_dropped, expected_times) in [(false, vec![200]), (true, vec![200, 201])] {
         let mut driver = Driver::new(0, &[]);
         for _ in 0..2 {
             let rng = driver.create_rng();
@@ -63,7 +63,7 @@ fn tasks_share_a_verification_and_repeat_that_of_a_dropped_one() {
                 EpochEvidence::Votes,
             ));
         }
-        assert!(driver.run_until(to_time(301)).is_none());
+        assert!(driver.run_until(to_time(201)).is_none());
         match is_dropped {
             true => driver.drop_task(),
             false => assert!(driver.finish_task().is_ok()),

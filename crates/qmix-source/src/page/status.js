@@ -61,8 +61,7 @@ export async function pollStatus() {
   setTimeout(pollStatus, POLL_INTERVAL_MS);
 }
 
-function describeProblems({ refusal, tracing_risk, proxy_tip_count, locked_tip_count, unreported_tip_count, outbox_errors, clock_error_minutes }) {
-  const hours = Math.round(Math.abs(clock_error_minutes) / 60);
+function describeProblems({ refusal, tracing_risk, proxy_tip_count, locked_tip_count, unreported_tip_count, outbox_errors }) {
   return [
     refusal && `Tips cannot leave right now: ${refusal}.`,
     tracing_risk && `A long tip or a follow-up is easier to trace now, because ${TRACING_RISKS[tracing_risk].cause}. ` +
@@ -74,8 +73,6 @@ function describeProblems({ refusal, tracing_risk, proxy_tip_count, locked_tip_c
     unreported_tip_count > 0 && `This computer keeps a record of ${formatCount(unreported_tip_count, "saved tip")} from the command line, ` +
       "until you run “qmix source resume”.",
     ...outbox_errors.map((error) => `A stored tip or cover packet is not being sent: ${error}.`),
-    hours > 0 && `This computer’s clock is about ${formatNumber(hours)} h ${clock_error_minutes > 0 ? "ahead" : "behind"}, ` +
-      "which can make you recognisable. Correct its time and time zone.",
   ].filter(Boolean).join(" ");
 }
 

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use qmix_protocol::Time;
 use qmix_protocol::directory::RelayDescriptor;
 use qmix_source_core::{
-    ConnectionId, EntryRole, Event, Executor, HealthList, MemberRequest, Now, Operation,
-    TransportError,
+    ConnectionId, EntryRole, Event, Executor, HealthList, HealthQuery, MemberRequest, Now,
+    Operation, TransportError,
 };
 use tokio::net::TcpStream;
 
@@ -55,8 +55,8 @@ impl Executor for Resources<'_> {
             Operation::Connect { connection, relay, responder } => {
                 responder.complete(self.connect(connection, &relay).await)
             }
-            Operation::Handshake { connection, relay, is_health_check, responder } => {
-                responder.complete(self.run_handshake(connection, &relay, is_health_check).await)
+            Operation::Handshake { connection, relay, health_query, responder } => {
+                responder.complete(self.run_handshake(connection, &relay, health_query).await)
             }
             Operation::Request { connection, request, responder } => {
                 responder.complete(self.send_request(connection, request).await)
@@ -118,11 +118,11 @@ impl Resources<'_> {
         &self,
         id: ConnectionId,
         relay: &RelayDescriptor,
-        is_health_check: bool,
+        health_query: Option<HealthQuery>,
     ) -> Result<HealthList, TransportError> {
         let socket = lock_value(&self.sockets).remove(&id).expect("`Connect` has succeeded");
         self.driver.connection_count.fetch_add(1, Ordering::Relaxed);
-        let options = ConnectOptions { is_health_check, ..Default::default() };
+        let options = ConnectOptions { health_query, ..Default::default() };
         // The future has several kilobytes, which every other operation would allocate too.
         let mut connection = Box::pin(Connection::from_socket(socket, relay, options)).await?;
         let health_list = std::mem::take(&mut connection.health_list);

@@ -1,12 +1,14 @@
 //! An HTTPS server with a relay's identity.
 
+use std::io::Write;
 use std::sync::Arc;
 
 use axum::Router;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
-use qmix_client::tls::{get_provider, is_health_check};
+use qmix_client::connection::{HealthList, HealthQuery};
+use qmix_client::tls::{HTTP_PROTOCOL, get_provider, parse_health_query};
 use qmix_crypto::IdentitySecret;
 use rustls::ServerConfig;
 use rustls::pki_types::PrivatePkcs8KeyDer;
@@ -34,15 +36,31 @@ impl HttpsServer {
         Self { config: Arc::new(config.unwrap()), router }
     }
 
-    pub fn spawn_connection(&self, stream: TcpStream, refuses_health_checks: bool) {
-        let (config, service) =
+    pub fn spawn_connection<F: Future<Output = Option<HealthList>> + Send>(
+        &self,
+        stream: TcpStream,
+        refuses_health_checks: bool,
+        answer_query: impl FnOnce(HealthQuery) -> F + Send + 'static,
+    ) {
+        let (mut config, service) =
             (self.config.clone(), TowerToHyperService::new(self.router.clone()));
         tokio::spawn(async move {
             let mut handshake = LazyConfigAcceptor::new(Acceptor::default(), stream).await.ok()?;
-            if refuses_health_checks && is_health_check(&handshake.client_hello()) {
-                return handshake.io.write_all(ACCESS_DENIED_RECORD).await.ok();
+            let mut answer = Vec::new();
+            if let Some(query) = parse_health_query(&handshake.client_hello()) {
+                if refuses_health_checks {
+                    return handshake.io.write_all(ACCESS_DENIED_RECORD).await.ok();
+                }
+                if let Some(body) = answer_query(query).await.map(|list| list.encode()) {
+                    let config = Arc::make_mut(&mut config);
+                    (config.alpn_protocols, config.send_half_rtt_data) =
+                        (vec![HTTP_PROTOCOL.into()], true);
+                    answer = [&(body.len() as u16).to_le_bytes()[..], &body].concat();
+                }
             }
-            let stream = TokioIo::new(handshake.into_stream(config).await.ok()?);
+            let stream =
+                handshake.into_stream_with(config, |tls| tls.writer().write_all(&answer).unwrap());
+            let stream = TokioIo::new(stream.await.ok()?);
             Builder::new(TokioExecutor::new()).serve_connection(stream, service).await.ok()
         });
     }

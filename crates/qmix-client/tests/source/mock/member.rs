@@ -9,23 +9,26 @@ use axum::extract::{Path, State};
 use axum::http::{StatusCode, Uri};
 use axum::routing::{get, post};
 use bytes::Bytes;
+use qmix_client::connection::{HealthList, HealthQuery, format_health_path};
 use qmix_client::directory::{RELAY_FILE_PATH, RELAY_VERSION_PATH};
-use qmix_client::source::{Packet, get_unix_minute};
+use qmix_client::source::Packet;
 use qmix_client::stamp::{CHALLENGE_PATH, Challenge};
 use qmix_crypto::{Digest, MerkleTree};
 use qmix_protocol::api::{
-    EpochTimestamps, ExcludedStatement, Health, IncludedStatement, InclusionQuery,
-    InclusionResponse, LaneReceipt, ReceiptStatement, Refusal, RefusalReason, SignedTimestamp,
-    SubmitResponse, TimestampStatement,
+    ExcludedStatement, Health, IncludedStatement, InclusionQuery, InclusionResponse, LaneReceipt,
+    ReceiptStatement, Refusal, RefusalReason, SubmitResponse,
 };
 use qmix_protocol::committee::Signer;
 use qmix_protocol::context::encode;
 use qmix_protocol::replies::ReplyStatus;
+use qmix_protocol::signed_status::{
+    EntryStatus, SignedStatus, StatusNonce, StatusProof, StatusStatement,
+};
 use qmix_protocol::{Epoch, GroupIndex, MemberSet};
 use tokio::net::TcpListener;
 
 use super::https::HttpsServer;
-use super::{Behavior, MockNetwork, TimestampDefect, wait_until};
+use super::{Behavior, MockNetwork, wait_until};
 
 const OVERLOADED: Refusal = Refusal { reason: RefusalReason::Overloaded, retry_after_ms: u32::MAX };
 const INACTIVE: Refusal = Refusal { reason: RefusalReason::Inactive, ..OVERLOADED };
@@ -34,7 +37,6 @@ const DISK_LOW: Refusal =
     Refusal { reason: RefusalReason::DiskLow { group: GroupIndex(1) }, ..OVERLOADED };
 
 const CHALLENGE_BYTES: [u8; 32] = [8; 32];
-const EPOCH_MINUTES: u32 = 10;
 
 #[derive(Clone)]
 struct Member {
@@ -62,7 +64,11 @@ pub async fn serve_member(network: Arc<MockNetwork>, signer: Signer, listener: T
     loop {
         let (stream, _) = listener.accept().await.unwrap();
         if member.register_connection() != Behavior::Disconnect {
-            server.spawn_connection(stream, member.network.lock_state().has_handshake_alerts);
+            let (has_alerts, member) =
+                (member.network.lock_state().has_handshake_alerts, member.clone());
+            server.spawn_connection(stream, has_alerts, async move |query| {
+                member.answer_handshake(query).await
+            });
         }
     }
 }
@@ -93,35 +99,79 @@ impl Member {
         if behavior == Behavior::Stall { pending().await } else { (behavior, epoch) }
     }
 
-    /// Returns the latest timestamps that exist for `epoch`, unless `behavior` forges them.
-    fn build_timestamps(
-        &self,
-        behavior: Behavior,
-        epoch: Epoch,
-        open_epoch: Epoch,
-        unix_minute: u32,
-    ) -> EpochTimestamps {
-        let defect = match behavior {
-            Behavior::OfferFirstEpoch(defect) => Some(defect),
-            _ => None,
-        };
-        let epoch = epoch.min(open_epoch);
-        let age_minutes = EPOCH_MINUTES * (open_epoch.0 - epoch.0) as u32;
-        let genuine = TimestampStatement { epoch, unix_minute: unix_minute - age_minutes };
-        let statement = match defect {
-            None => genuine,
-            Some(TimestampDefect::LaterEpoch) => {
-                TimestampStatement { epoch: open_epoch, unix_minute }
+    /// Returns `None` if the member leaves the answer to a request, as it does with a refusal.
+    async fn answer_handshake(&self, query: HealthQuery) -> Option<HealthList> {
+        let (nonce, cascade) = (query.nonce?, self.signer.committee.cascade);
+        {
+            let state = self.network.lock_state();
+            let behavior = self.get_behavior(&state);
+            if !state.has_signed_status
+                || behavior == Behavior::Stall
+                || get_admission(&state, behavior, false).is_err()
+            {
+                return None;
             }
-            Some(_) => TimestampStatement { epoch, unix_minute },
+        }
+        let uri = format_health_path(cascade, false).parse().unwrap();
+        let (behavior, _) = self.register_request(&uri, &[]).await;
+        let state = &self.network.lock_state();
+        Some(HealthList {
+            answers: [(cascade, self.build_health(state, behavior, false))].into(),
+            proofs: [(cascade, self.build_proof(state, behavior, nonce))].into(),
+        })
+    }
+
+    /// Has the statuses of this member and of two others. A faulty one has a colluder among them.
+    fn build_proof(
+        &self,
+        state: &super::State,
+        behavior: Behavior,
+        nonce: StatusNonce,
+    ) -> StatusProof {
+        let tree = MerkleTree::new(vec![nonce.compute_leaf()]);
+        let others =
+            self.network.signers[0].iter().filter(|signer| signer.index != self.signer.index);
+        let behaviors = [behavior, behavior, state.default_behavior];
+        let sign_status = |(signer, behavior): (&Signer, Behavior)| {
+            let status = EntryStatus {
+                admission: get_admission(state, behavior, false).map_err(|refusal| refusal.reason),
+                directory_version: get_claimed_version(state, behavior),
+                open_set_sequence: 0,
+            };
+            let signature = signer.sign(&StatusStatement { root: tree.root(), status: &status });
+            (signer.index, SignedStatus { status, signature })
         };
-        let signed =
-            if defect == Some(TimestampDefect::InvalidSignature) { genuine } else { statement };
-        let signer_count = if defect == Some(TimestampDefect::TooFewSigners) { 2 } else { 3 };
-        let sign = |signer: &Signer| {
-            (signer.index, SignedTimestamp { statement, signature: signer.sign(&signed) })
+        let signers = std::iter::once(&self.signer).chain(others).zip(behaviors);
+        let signers =
+            signers.filter(|item| !matches!(item.1, Behavior::Stall | Behavior::Disconnect));
+        StatusProof { path: tree.get_proof(0), statuses: signers.map(sign_status).collect() }
+    }
+
+    fn build_health(&self, state: &super::State, behavior: Behavior, is_stamped: bool) -> Health {
+        let epoch = match get_admission(state, behavior, is_stamped) {
+            Ok(epoch) => epoch,
+            Err(refusal) => return Health::Refusing(refusal),
         };
-        self.network.signers[0][..signer_count].iter().map(sign).collect()
+        let directory_version = if epoch < state.epoch { 1 } else { state.directory_version };
+        let entry_version = directory_version.min(state.max_entry_directory_version);
+        let mut keys = self.network.certify_keys(epoch, directory_version, entry_version);
+        if behavior == Behavior::ForgeAllKeys {
+            let layers =
+                keys.certificates.iter_mut().flat_map(|item| &mut item.statement.layer_keys);
+            for (key, secret) in layers.zip(self.network.derive_forged_secrets(epoch)) {
+                *key = secret.get_public();
+            }
+        }
+        if behavior == Behavior::ForgeKeys {
+            keys.certificates[1].statement.layer_keys[20].0 = [9; 32];
+        }
+        Health::Accepting {
+            epoch,
+            keys: keys.into(),
+            opening_proof: None,
+            timestamps: Default::default(),
+            directory_version: get_claimed_version(state, behavior),
+        }
     }
 
     fn build_receipt(&self, epoch: Epoch, packet_hash: Digest, signer_count: usize) -> LaneReceipt {
@@ -133,50 +183,33 @@ impl Member {
     }
 }
 
-async fn get_health(State(member): State<Member>, uri: Uri) -> Vec<u8> {
-    let (behavior, open_epoch) = member.register_request(&uri, &[]).await;
-    let is_flooded = member.network.lock_state().min_stamp_level > 0;
-    let epoch = match behavior {
-        Behavior::Honest if is_flooded && uri.path().ends_with("/health") => {
-            return encode(&Health::Refusing(OVERLOADED));
-        }
-        Behavior::Refuse => return encode(&Health::Refusing(OVERLOADED)),
-        Behavior::Inactive => return encode(&Health::Refusing(INACTIVE)),
-        Behavior::DiskLow => return encode(&Health::Refusing(DISK_LOW)),
-        Behavior::NotReady => return encode(&Health::Refusing(NOT_READY)),
-        Behavior::OfferEpoch(epoch) => Epoch(epoch),
-        Behavior::OfferFirstEpoch(_) => Epoch(0),
-        _ => open_epoch,
-    };
-    let state = member.network.lock_state();
-    let directory_version = if epoch < open_epoch { 1 } else { state.directory_version };
-    let entry_version = directory_version.min(state.max_entry_directory_version);
-    let mut keys = member.network.certify_keys(epoch, directory_version, entry_version);
-    if behavior == Behavior::ForgeAllKeys {
-        let layers = keys.certificates.iter_mut().flat_map(|item| &mut item.statement.layer_keys);
-        for (key, secret) in layers.zip(member.network.derive_forged_secrets(epoch)) {
-            *key = secret.get_public();
-        }
+fn get_admission(
+    state: &super::State,
+    behavior: Behavior,
+    is_stamped: bool,
+) -> Result<Epoch, Refusal> {
+    match behavior {
+        Behavior::Honest if state.min_stamp_level > 0 && !is_stamped => Err(OVERLOADED),
+        Behavior::Refuse => Err(OVERLOADED),
+        Behavior::Inactive => Err(INACTIVE),
+        Behavior::DiskLow => Err(DISK_LOW),
+        Behavior::NotReady => Err(NOT_READY),
+        Behavior::OfferEpoch(epoch) => Ok(Epoch(epoch)),
+        _ => Ok(state.epoch),
     }
-    if behavior == Behavior::ForgeKeys {
-        keys.certificates[1].statement.layer_keys[20].0 = [9; 32];
-    }
-    // For an epoch that has not opened, the best available certificate is of the open one.
-    let proof = member.build_receipt(epoch.min(open_epoch), Digest::default(), 5).certificate;
-    let opening_proof = state.has_opening_proof.then_some(proof);
-    let unix_minute = get_unix_minute().strict_add_signed(state.clock_offset_minutes);
-    let timestamps = member.build_timestamps(behavior, epoch, open_epoch, unix_minute);
-    let directory_version = match behavior {
+}
+
+fn get_claimed_version(state: &super::State, behavior: Behavior) -> u64 {
+    match behavior {
         Behavior::ConcealVersion => 1,
-        _ => get_served_version(&state) + u64::from(behavior == Behavior::ClaimVersion),
-    };
-    encode(&Health::Accepting {
-        epoch,
-        keys: keys.into(),
-        opening_proof,
-        timestamps,
-        directory_version,
-    })
+        _ => get_served_version(state) + u64::from(behavior == Behavior::ClaimVersion),
+    }
+}
+
+async fn get_health(State(member): State<Member>, uri: Uri) -> Vec<u8> {
+    let (behavior, _) = member.register_request(&uri, &[]).await;
+    let is_stamped = !uri.path().ends_with("/health");
+    encode(&member.build_health(&member.network.lock_state(), behavior, is_stamped))
 }
 
 async fn issue_challenge(State(member): State<Member>, uri: Uri) -> Vec<u8> {
@@ -225,10 +258,9 @@ async fn submit_packet(
     let min_stamp_level = member.network.lock_state().min_stamp_level;
     encode(&match behavior {
         Behavior::Censor => pending().await,
-        Behavior::Refuse
-        | Behavior::RefusePacket
-        | Behavior::OfferEpoch(_)
-        | Behavior::OfferFirstEpoch(_) => SubmitResponse::Refused(OVERLOADED),
+        Behavior::Refuse | Behavior::RefusePacket | Behavior::OfferEpoch(_) => {
+            SubmitResponse::Refused(OVERLOADED)
+        }
         Behavior::FalselyExclude => SubmitResponse::EpochClosed,
         Behavior::ForgeReceipt => {
             let mut receipt = member.build_receipt(epoch, packet_hash, 1);

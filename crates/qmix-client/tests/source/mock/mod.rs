@@ -83,21 +83,12 @@ pub enum Behavior {
     ForgeKeys,
     /// Like `ForgeKeys`, for every layer of the cascade instead of one.
     ForgeAllKeys,
-    /// Offers this epoch's valid keys, with a proof if the epoch has opened, and drops the packet.
+    /// Offers this epoch's valid keys with a colluder's status, and drops the packet.
     OfferEpoch(u64),
-    /// Like `OfferEpoch(0)`, with timestamps that are recent but defective.
-    OfferFirstEpoch(TimestampDefect),
     /// Claims a newer directory version and never sends it.
     ClaimVersion,
     /// Denies every directory version after the first.
     ConcealVersion,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum TimestampDefect {
-    TooFewSigners,
-    LaterEpoch,
-    InvalidSignature,
 }
 
 pub struct State {
@@ -106,13 +97,11 @@ pub struct State {
     pub directory_version: u64,
     /// The entry group's certificates name no higher version.
     pub max_entry_directory_version: u64,
-    pub has_opening_proof: bool,
+    pub has_signed_status: bool,
     /// Each handshake that asks for a health check gets the alert of an overloaded relay.
     pub has_handshake_alerts: bool,
     /// Every request waits until this is cleared, as in the queue of a slow link.
     pub is_link_blocked: bool,
-    /// The members' time minus the system time.
-    pub clock_offset_minutes: i32,
     /// The directory that the members serve.
     pub served_directory: Option<SignedDirectory>,
     /// Members take these behaviors in the order in which a source first connects to them.
@@ -224,10 +213,9 @@ impl MockNetwork {
                 epoch: Epoch(5000),
                 directory_version: 1,
                 max_entry_directory_version: u64::MAX,
-                has_opening_proof: true,
+                has_signed_status: true,
                 has_handshake_alerts: false,
                 is_link_blocked: false,
-                clock_offset_minutes: 0,
                 served_directory: None,
                 faults: faults.iter().copied().collect(),
                 default_behavior: Behavior::Honest,

@@ -13,6 +13,7 @@ use qmix_source_core::{
     Saved, SendError, SourceCore, Task, Timing, TransportError, TransportErrorKind, VerifiedEpoch,
 };
 
+use super::health_checks::HealthChecks;
 use super::operations::{
     answer_from_status, encode_response, execute_locally, parse_member, start_submission,
 };
@@ -51,13 +52,22 @@ struct Source {
 pub struct CoreSources {
     core: SourceCore,
     sources: Vec<Source>,
+    gateways: Gateways,
+}
+
+/// What the sources have asked the entry members.
+#[derive(Default)]
+struct Gateways {
     requests: Requests,
+    health_checks: HealthChecks,
+    /// The handshakes that wait for a status round, with the index of their source.
+    handshakes: BTreeMap<RequestId, (usize, Responder<Result<HealthList, TransportError>>)>,
 }
 
 impl CoreSources {
     pub fn new(world: &World) -> Self {
         let mut core = SourceCore::new(world.deployment.build_source_directory().into(), false);
-        (core.timing, core.requires_votes, core.stamp_hash_count) = (TIMING, true, 0);
+        (core.timing, core.stamp_hash_count) = (TIMING, 0);
         let create_source = |(index, &start_time)| Source {
             index,
             state: State::Waiting(start_time),
@@ -67,7 +77,7 @@ impl CoreSources {
             has_posted: false,
         };
         let sources = world.plan.source_times.iter().enumerate().map(create_source).collect();
-        Self { core, sources, requests: Requests::default() }
+        Self { core, sources, gateways: Gateways::default() }
     }
 
     pub fn check_progress(&self) -> Result<(), String> {
@@ -85,10 +95,14 @@ impl CoreSources {
             if let State::Sending(task) = &source.state
                 && task.poll_timeout().is_some_and(|time| time <= world.now)
             {
-                source.handle_event(world, &mut self.requests, Event::Timeout)?;
+                source.handle_event(world, &mut self.gateways, Event::Timeout)?;
             }
             if let Some(eavesdropper) = &mut source.eavesdropper {
-                eavesdropper.poll(world, &mut self.requests, matches!(source.state, State::Saved));
+                eavesdropper.poll(
+                    world,
+                    &mut self.gateways.requests,
+                    matches!(source.state, State::Saved),
+                );
             }
         }
         Ok(())
@@ -101,12 +115,22 @@ impl CoreSources {
         id: RequestId,
         response: Response,
     ) -> Result<()> {
-        let observation = self.requests.observe_response(world, node, id, &response)?;
+        if let Response::Status(proof) = response {
+            let Some((index, responder)) = self.gateways.handshakes.remove(&id) else {
+                return Ok(());
+            };
+            let answer = self.gateways.health_checks.build_answer(world, index, node, proof);
+            let Some(event) = answer.map(|list| responder.complete(Ok(list))) else {
+                return Ok(());
+            };
+            return self.sources[index].handle_event(world, &mut self.gateways, event);
+        }
+        let observation = self.gateways.requests.observe_response(world, node, id, &response)?;
         let Some((subject, _)) = observation else { return Ok(()) };
         let source = &mut self.sources[subject.source_index];
         let Some(responder) = source.responders.remove(&id) else { return Ok(()) };
         let event = responder.complete(Ok(encode_response(&response)));
-        source.handle_event(world, &mut self.requests, event)
+        source.handle_event(world, &mut self.gateways, event)
     }
 }
 
@@ -115,7 +139,7 @@ impl Source {
     fn handle_event(
         &mut self,
         world: &mut World,
-        requests: &mut Requests,
+        gateways: &mut Gateways,
         event: Event,
     ) -> Result<()> {
         let mut events = VecDeque::from([event]);
@@ -124,7 +148,10 @@ impl Source {
             for action in Vec::from_iter(std::iter::from_fn(|| task.poll_action())) {
                 match action {
                     Action::Start(_, operation) => {
-                        events.extend(self.execute(world, requests, operation))
+                        if let Operation::BuildPacket { epoch, .. } = &operation {
+                            gateways.health_checks.check_packet(self.index, epoch.epoch)?;
+                        }
+                        events.extend(self.execute(world, gateways, operation))
                     }
                     // A member keeps a request whose connection has closed.
                     Action::Cancel(_) => {}
@@ -145,7 +172,7 @@ impl Source {
     fn execute(
         &mut self,
         world: &mut World,
-        requests: &mut Requests,
+        gateways: &mut Gateways,
         operation: Operation,
     ) -> Option<Event> {
         Some(match operation {
@@ -158,11 +185,26 @@ impl Source {
                 let process = world.nodes[node].process.as_ref();
                 responder.complete(process.map(drop).ok_or(TransportError { kind, message }))
             }
-            Operation::Handshake { responder, .. } => responder.complete(Ok(HealthList::new())),
+            Operation::Handshake { health_query: None, responder, .. } => {
+                responder.complete(Ok(HealthList::default()))
+            }
+            Operation::Handshake { connection, health_query: Some(query), responder, .. } => {
+                let (node, checks) = (self.connections[&connection], &mut gateways.health_checks);
+                let Some(nonce) = query.nonce else {
+                    let list = checks.build_answer(world, self.index, node, None)?;
+                    return Some(responder.complete(Ok(list)));
+                };
+                if let Some(list) = checks.forge_answer(world, node, nonce) {
+                    return Some(responder.complete(Ok(list)));
+                }
+                let id = gateways.requests.send_request(world, node, Request::Status(nonce), None);
+                gateways.handshakes.insert(id, (self.index, responder));
+                return None;
+            }
             Operation::Request { connection, request, responder } => {
                 return self.send_request(
                     world,
-                    requests,
+                    &mut gateways.requests,
                     self.connections[&connection],
                     request,
                     responder,

@@ -1,6 +1,7 @@
 //! The senders of tips in a simulation.
 
 mod driver;
+mod health_checks;
 mod operations;
 mod packets;
 mod replays;
@@ -9,8 +10,8 @@ use qmix_crypto::TipId;
 
 pub use driver::CoreSources;
 pub use operations::{
-    answer_from_status, build_health, encode_response, execute_locally, parse_member,
-    start_submission,
+    answer_from_status, build_health_list, build_status_proof, encode_response, execute_locally,
+    parse_member, start_submission,
 };
 pub use packets::{Requests, Subject, build_post};
 

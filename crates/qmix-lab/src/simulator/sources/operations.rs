@@ -4,18 +4,23 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use bytes::Bytes;
-use qmix_protocol::MemberIndex;
+use qmix_crypto::MerkleTree;
 use qmix_protocol::api::{Health, MemberStatus, Refusal, RefusalReason, Response};
 use qmix_protocol::context::encode;
 use qmix_protocol::directory::RelayDescriptor;
+use qmix_protocol::signed_status::{
+    EntryStatus, SignedStatus, StatusNonce, StatusProof, StatusStatement,
+};
+use qmix_protocol::{Epoch, MemberIndex};
 use qmix_source_core::{
-    Event, MemberRequest, Operation, Saved, SendError, SourceCore, Submission, Task, Tip,
+    Event, HealthList, MemberRequest, Operation, Saved, SendError, SourceCore, Submission, Task,
+    Tip,
 };
 use rand::SeedableRng;
 
 use super::{build_tip_body, build_tip_id};
 use crate::simulator::Random;
-use crate::simulator::deployment::MAILBOX_NAME;
+use crate::simulator::deployment::{CASCADE, MAILBOX_NAME};
 use crate::simulator::node::{Node, NodeIndex};
 use crate::simulator::world::World;
 
@@ -54,12 +59,14 @@ pub fn encode_response(response: &Response) -> Bytes {
     match response {
         Response::Submit(response) => encode(response).into(),
         Response::Inclusion(response) => encode(response).into(),
+        Response::Status(_) => unreachable!("it is part of a handshake"),
     }
 }
 
-pub fn build_health(node: &Node, status: &MemberStatus) -> Health {
-    let offer = status.submission_epoch.and_then(|epoch| status.epoch_keys.get_key_value(&epoch));
-    match (&status.refusal, offer) {
+/// `signed_epoch` is the one that f+1 members offer.
+fn build_health(node: &Node, status: &MemberStatus, signed_epoch: Option<Epoch>) -> Health {
+    let mut epochs = signed_epoch.into_iter().chain(status.submission_epoch);
+    match (&status.refusal, epochs.find_map(|epoch| status.epoch_keys.get_key_value(&epoch))) {
         (Some(refusal), _) => Health::Refusing(refusal.clone()),
         (None, None) => {
             Health::Refusing(Refusal { reason: RefusalReason::NotReady, retry_after_ms: 0 })
@@ -74,6 +81,43 @@ pub fn build_health(node: &Node, status: &MemberStatus) -> Health {
     }
 }
 
+/// Returns the answer that `node` sends with its handshake.
+pub fn build_health_list(
+    world: &World,
+    node: NodeIndex,
+    status: &MemberStatus,
+    proof: Option<StatusProof>,
+) -> HealthList {
+    let fault_count = world.deployment.committees[0].fault_count();
+    let signed_epoch = proof.as_ref().and_then(|proof| proof.find_accepted_epoch(fault_count));
+    HealthList {
+        answers: [(CASCADE, build_health(&world.nodes[node], status, signed_epoch))].into(),
+        proofs: proof.map(|proof| (CASCADE, proof)).into_iter().collect(),
+    }
+}
+
+/// Returns a proof for `nonce` alone. Each of `signers` is the index that it lists, with the member that signs.
+pub fn build_status_proof(
+    world: &World,
+    nonce: StatusNonce,
+    epoch: Epoch,
+    signers: impl IntoIterator<Item = (MemberIndex, NodeIndex)>,
+) -> StatusProof {
+    let tree = MerkleTree::new(vec![nonce.compute_leaf()]);
+    let sign_status = |(member, node): (MemberIndex, NodeIndex)| {
+        let node = &world.nodes[node];
+        let directory_version = node.directory_version;
+        let status = EntryStatus { admission: Ok(epoch), directory_version, open_set_sequence: 0 };
+        let statement = StatusStatement { root: tree.root(), status: &status };
+        let signature = world.deployment.build_config(node).signer.sign(&statement);
+        (member, SignedStatus { status, signature })
+    };
+    StatusProof {
+        path: tree.get_proof(0),
+        statuses: signers.into_iter().map(sign_status).collect(),
+    }
+}
+
 /// Returns what the relay of `node` answers without asking its member, or `None` if it is down.
 pub fn answer_from_status(
     world: &World,
@@ -82,11 +126,6 @@ pub fn answer_from_status(
 ) -> Option<Vec<u8>> {
     let (node, status) = (&world.nodes[node], world.nodes[node].get_status(world.now)?);
     Some(match request {
-        // Only seeded runs make this request. They conceal the member's refusal, so that packets also
-        // arrive during faults.
-        MemberRequest::Health { .. } => {
-            encode(&build_health(node, &MemberStatus { refusal: None, ..status }))
-        }
         MemberRequest::OpenEpoch { .. } => encode(&status.epoch),
         MemberRequest::DirectoryVersion => encode(&node.directory_version),
         request => unreachable!("{request:?} needs a stamp or a newer directory"),

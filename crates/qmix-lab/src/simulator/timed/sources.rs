@@ -8,6 +8,7 @@ use bytes::Bytes;
 use qmix_protocol::Time;
 use qmix_protocol::api::{Health, Refusal, RefusalReason, Request, Response, SubmitResponse};
 use qmix_protocol::driver::RequestId;
+use qmix_protocol::signed_status::{StatusNonce, StatusProof};
 use qmix_source_core::{
     Action, ConnectionId, Event, HealthList, MemberRequest, Now, Operation, Responder, Saved,
     SendError, SourceCore, Task, TransportError, TransportErrorKind,
@@ -18,12 +19,16 @@ use crate::scenario::{FaultKind, Scenario};
 use crate::simulator::deployment::CASCADE;
 use crate::simulator::node::NodeIndex;
 use crate::simulator::sources::{
-    Requests, Subject, answer_from_status, build_health, build_post, encode_response,
-    execute_locally, parse_member, start_submission,
+    Requests, Subject, answer_from_status, build_health_list, build_post, build_status_proof,
+    encode_response, execute_locally, parse_member, start_submission,
 };
 use crate::simulator::world::World;
 
 type BodyResponder = Responder<Result<Bytes, TransportError>>;
+type HealthResponder = Responder<Result<HealthList, TransportError>>;
+
+/// Covers the simulation's step on each of the four transmissions of a health check.
+const STALL_MARGIN: Duration = Duration::from_millis(100);
 
 /// What is on a link.
 enum Transmission {
@@ -56,6 +61,8 @@ pub struct Sources {
     transmission_count: u64,
     requests: Requests,
     responders: BTreeMap<RequestId, BodyResponder>,
+    /// The handshakes that wait for a status round, with the index of their source.
+    handshakes: BTreeMap<RequestId, (usize, HealthResponder)>,
     /// The posts that each cheating gateway has received.
     post_counts: BTreeMap<NodeIndex, usize>,
 }
@@ -63,7 +70,7 @@ pub struct Sources {
 impl Sources {
     pub fn new(scenario: &Scenario, world: &World) -> Self {
         let mut core = SourceCore::new(world.deployment.build_source_directory().into(), false);
-        (core.requires_votes, core.stamp_hash_count) = (true, 0);
+        core.stamp_hash_count = 0;
         let [min_delay, max_delay] = scenario.network.delay_ms.map(u64::from);
         Self {
             core,
@@ -76,6 +83,7 @@ impl Sources {
             transmission_count: 0,
             requests: Requests::default(),
             responders: BTreeMap::new(),
+            handshakes: BTreeMap::new(),
             post_counts: BTreeMap::new(),
         }
     }
@@ -136,6 +144,15 @@ impl Sources {
         id: RequestId,
         response: Response,
     ) -> Result<()> {
+        if let Response::Status(proof) = response {
+            if let Some((index, responder)) = self.handshakes.remove(&id)
+                && let Some(status) = world.nodes[node].get_status(world.now)
+            {
+                let list = build_health_list(world, node, &status, proof);
+                self.finish_handshake(world.now, (index, node), responder, list);
+            }
+            return Ok(());
+        }
         // A cheater lets the source wait for its timeout instead of refusing.
         let is_receipt = matches!(response, Response::Submit(SubmitResponse::Saved(_)));
         if (is_receipt || !faults.is_byzantine(node))
@@ -197,18 +214,21 @@ impl Sources {
                 source.members.insert(connection, parse_member(&relay).index());
                 responder.complete(Ok(()))
             }
-            Operation::Handshake { is_health_check: false, responder, .. } => {
-                responder.complete(Ok(HealthList::new()))
+            Operation::Handshake { health_query: None, responder, .. } => {
+                responder.complete(Ok(HealthList::default()))
             }
-            Operation::Handshake { connection, responder, .. } => {
+            Operation::Handshake { connection, health_query: Some(query), responder, .. } => {
                 let node = source.gateways.select_for_health_check(connection);
-                let result = check_reachability(world, faults, node)?;
-                let result = result.and_then(|()| list_health(world, faults, node));
-                if matches!(&result, Ok(list) if matches!(list[&CASCADE], Health::Accepting { .. }))
-                {
-                    source.gateways.suspects.remove(&node);
+                match check_reachability(world, faults, node)? {
+                    Ok(()) => self.start_health_check(
+                        world,
+                        faults,
+                        (index, node),
+                        query.nonce,
+                        responder,
+                    )?,
+                    Err(error) => responder.complete(Err(error)),
                 }
-                responder.complete(result)
             }
             Operation::Request { connection, request, responder } => {
                 let node = match &request {
@@ -231,6 +251,62 @@ impl Sources {
             }
             _ => unreachable!("no other operation is transmitted"),
         })
+    }
+
+    fn start_health_check(
+        &mut self,
+        world: &mut World,
+        faults: &Faults,
+        (index, node): (usize, NodeIndex),
+        nonce: Option<StatusNonce>,
+        responder: HealthResponder,
+    ) -> Option<Event> {
+        let mut status = world.nodes[node].get_status(world.now).expect("the gateway is running");
+        // A cheating gateway passes every health check that it can, since a refusal would help the source.
+        if faults.is_byzantine(node) {
+            status.refusal = None;
+            let proof = nonce.and_then(|nonce| collect_statuses_at_once(world, faults, nonce));
+            let list = build_health_list(world, node, &status, proof);
+            // It delays every third answer until just before the hedge.
+            let delay = self
+                .core
+                .timing
+                .health_hedge_delay
+                .saturating_sub(4 * self.link_delay + STALL_MARGIN);
+            let time = world.now + delay * u32::from(index / self.member_count % 3 == 0);
+            self.finish_handshake(time, (index, node), responder, list);
+            return None;
+        }
+        match (nonce, &status.refusal) {
+            (_, Some(Refusal { reason: reason @ RefusalReason::Overloaded, .. })) => {
+                let (kind, message) = (TransportErrorKind::Overloaded, reason.to_string());
+                return Some(responder.complete(Err(TransportError { kind, message })));
+            }
+            (Some(nonce), None) => {
+                let id = self.requests.send_request(world, node, Request::Status(nonce), None);
+                self.handshakes.insert(id, (index, responder));
+            }
+            _ => {
+                let list = build_health_list(world, node, &status, None);
+                self.finish_handshake(world.now, (index, node), responder, list);
+            }
+        }
+        None
+    }
+
+    fn finish_handshake(
+        &mut self,
+        time: Time,
+        (index, node): (usize, NodeIndex),
+        responder: HealthResponder,
+        list: HealthList,
+    ) {
+        if let Some(source) = self.unfinished.get_mut(&index)
+            && matches!(list.answers[&CASCADE], Health::Accepting { .. })
+        {
+            source.gateways.suspects.remove(&node);
+        }
+        self.transmit(time, index, Transmission::ToSource(responder.complete(Ok(list))));
     }
 
     fn send_request(
@@ -316,23 +392,25 @@ fn check_reachability(
     (!faults.iter_kinds(node).any(is_silent)).then_some(Ok(()))
 }
 
-/// A cheating gateway passes every health check, since a refusal would help the source.
-fn list_health(
+/// Returns the statuses of the cheaters and of enough honest members that accept, if there are any. A
+/// cheater that sends no other message could still get them.
+fn collect_statuses_at_once(
     world: &World,
     faults: &Faults,
-    node: NodeIndex,
-) -> Result<HealthList, TransportError> {
-    let mut status = world.nodes[node].get_status(world.now).expect("the gateway is running");
-    status.refusal.take_if(|_| faults.is_byzantine(node));
-    match build_health(&world.nodes[node], &status) {
-        Health::Refusing(Refusal { reason: reason @ RefusalReason::Overloaded, .. }) => {
-            Err(TransportError {
-                kind: TransportErrorKind::Overloaded,
-                message: reason.to_string(),
-            })
-        }
-        health => Ok([(CASCADE, health)].into()),
-    }
+    nonce: StatusNonce,
+) -> Option<StatusProof> {
+    let committee = &world.deployment.committees[0];
+    let get_offer = |node: NodeIndex| {
+        let status =
+            world.nodes[node].get_status(world.now).filter(|_| !faults.is_byzantine(node))?;
+        status.submission_epoch.filter(|_| status.refusal.is_none())
+    };
+    // The oldest epoch leaves the least time for a hedge.
+    let epoch = (0..committee.member_count()).filter_map(get_offer).min()?;
+    let signers = committee.members().iter().map(|member| (member, member.index()));
+    let signers =
+        signers.filter(|&(_, node)| faults.is_byzantine(node) || get_offer(node) == Some(epoch));
+    Some(build_status_proof(world, nonce, epoch, signers.take(committee.fault_count() + 1)))
 }
 
 /// A cheater discards every second packet. The others keep its attacks on its lane going. A flood

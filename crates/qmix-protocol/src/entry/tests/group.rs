@@ -597,7 +597,7 @@ impl Group {
                         entry.handle_job(context, output);
                     }
                 }
-                Action::Emit(_) | Action::Respond { response: Response::Inclusion(_), .. } => {}
+                Action::Emit(_) | Action::Respond { .. } => {}
                 other => panic!("unexpected action {other:?}"),
             }
         }
