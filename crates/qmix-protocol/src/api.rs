@@ -409,12 +409,12 @@ pub struct MemberStatus {
 impl MemberStatus {
     /// Returns the epoch that this entry member offers for new packets. `epoch_keys` has it.
     pub fn get_admission(&self, directory: &Directory, is_stamped: bool) -> Result<Epoch, Refusal> {
+        let is_in_use =
+            directory.get_cascade(self.cascade).is_some_and(|item| item.state.is_in_use());
         let build_refusal = |reason| Refusal { reason, retry_after_ms: 1000 };
         match self.refusal.as_ref().filter(|_| !(is_stamped && self.is_accepting_stamps)) {
             // A member accepts until its group has decided the deactivation.
-            Some(_) if !directory.is_cascade_active(self.cascade) => {
-                Err(build_refusal(RefusalReason::Inactive))
-            }
+            Some(_) if !is_in_use => Err(build_refusal(RefusalReason::Inactive)),
             Some(refusal) => Err(refusal.clone()),
             None => (self.submission_epoch.filter(|epoch| self.epoch_keys.contains_key(epoch)))
                 .ok_or(build_refusal(RefusalReason::NotReady)),

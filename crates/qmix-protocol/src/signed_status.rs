@@ -10,7 +10,7 @@ use qmix_crypto::{Digest, MerkleProof, Signature, hash_bytes};
 
 use crate::api::RefusalReason;
 use crate::committee::{Committee, Statement};
-use crate::ids::{Epoch, MemberIndex};
+use crate::ids::{CascadeId, Epoch, MemberIndex};
 
 /// A random value that a source draws for one connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,16 +28,15 @@ pub struct EntryStatus {
     /// The epoch for new packets, or the reason for which the member takes none.
     pub admission: Result<Epoch, RefusalReason>,
     pub directory_version: u64,
-    /// The sequence number of the newest open set that the member knows, or 0.
-    pub open_set_sequence: u64,
+    /// `None` without reserve cascades, and while the member's set may be obsolete.
+    pub open_set: Option<OpenSetSummary>,
 }
 
-impl EntryStatus {
-    /// Returns whether the member knows no newer directory or open set than `other` does.
-    pub fn is_covered_by(&self, other: &Self) -> bool {
-        self.directory_version <= other.directory_version
-            && self.open_set_sequence <= other.open_set_sequence
-    }
+/// What a source needs of an [`OpenSet`](crate::open_set::OpenSet), whose fields it has.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OpenSetSummary {
+    pub cascades: Vec<CascadeId>,
+    pub page_interval_ms: Option<u32>,
 }
 
 /// States that the signer had `status` after it had received `root`.

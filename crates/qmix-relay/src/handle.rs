@@ -95,9 +95,8 @@ impl MemberHandle {
     /// Returns whether more than f members of this group have no connection. A crash closes one seconds
     /// before the member misses its heartbeats.
     pub(crate) fn has_too_few_links(&self) -> bool {
-        let (committee, failures) = (&self.config.signer.committee, self.transport.list_failures());
-        let own_failures = failures.iter().filter(|failure| failure.peer.group == committee.group);
-        own_failures.count() > committee.fault_count()
+        let committee = &self.config.signer.committee;
+        list_disconnected_members(&self.transport, committee.group).len() > committee.fault_count()
     }
 
     /// Iterates over the other members of this group.

@@ -20,6 +20,7 @@ mod epoch;
 mod error;
 mod health;
 mod inclusion;
+mod open_set;
 mod post;
 mod resumption;
 mod scheduler;

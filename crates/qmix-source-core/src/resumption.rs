@@ -114,9 +114,7 @@ impl Session {
         // packet after it would show an observer that a key in the recipient's bucket has changed.
         let view = self.network.get_view();
         // The tip may be a follow-up, which the page would hold back.
-        if is_waiting_for_page
-            && TracingRisk::find_in_directory(&view.directory, self.has_proxy).is_some()
-        {
+        if is_waiting_for_page && TracingRisk::find_in_network(self).is_some() {
             return Err(RefusalError::HeldTip.into());
         }
         submission.hold_mode = is_waiting_for_page.then_some(CoverMode::Directory);

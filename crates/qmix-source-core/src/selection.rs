@@ -16,6 +16,7 @@ use crate::RefusalError;
 use crate::directory::update::OUTDATED_REFRESH_INTERVAL;
 use crate::directory::view::DirectoryView;
 use crate::health::{Admission, EpochEvidence, OverloadPolicy};
+use crate::open_set::CascadeDraw;
 use crate::source::Session;
 
 /// While a version spreads among the relays, every cascade may be inactive for a few seconds. The
@@ -26,6 +27,9 @@ pub(crate) const MAX_RETRIED_CASCADE_COUNT: usize = 2;
 /// A source turns to stamps after this many overloaded cascades. The first takes f+1 connections,
 /// which proves that the network is short of capacity, and each other one takes one.
 const MAX_OVERLOADED_CASCADE_COUNT: usize = 3;
+/// While reserve cascades can open, a source repeats its search this often before it turns to stamps.
+/// The delays add up to about 20 s.
+const MAX_OPENING_RETRY_COUNT: usize = 6;
 
 impl Session {
     /// Returns a cascade that accepts packets, with a directory that is at least as new as its
@@ -36,6 +40,7 @@ impl Session {
         evidence: EpochEvidence,
     ) -> Result<(Arc<DirectoryView>, Admission), RefusalError> {
         let (mut retry_count, start_time) = (0, self.io.get_time());
+        let mut opening_retry_count = 0;
         self.update_view().await;
         loop {
             self.pad_update(start_time).await;
@@ -48,8 +53,19 @@ impl Session {
                 }
             }
             let is_view_current = || self.network.get_version() == view.directory.version;
-            let mut result =
-                self.find_accepting_cascade(&view, active_ids, preferred_id, evidence).await;
+            // A posted packet cannot move to a cascade that opens. A page has its next slot instead.
+            let waits_for_opening = !self.tracks_congestion
+                && opening_retry_count < MAX_OPENING_RETRY_COUNT
+                && self.has_closed_reserve();
+            let mut result = self
+                .find_accepting_cascade(
+                    &view,
+                    active_ids,
+                    preferred_id,
+                    evidence,
+                    !waits_for_opening,
+                )
+                .await;
             match result {
                 Ok(_) => {}
                 Err(RefusalError::Refusing { cascade, reason: RefusalReason::Inactive }) => {
@@ -69,7 +85,15 @@ impl Session {
                     let refresh = self.wait_for_refresh(OUTDATED_REFRESH_INTERVAL);
                     join(refresh, self.search_newer_directory()).await;
                 }
-                Err(RefusalError::Refusing { reason: RefusalReason::Overloaded, .. }) => {}
+                Err(RefusalError::Refusing { reason: RefusalReason::Overloaded, .. }) => {
+                    if waits_for_opening {
+                        if self.has_closed_reserve() {
+                            self.wait_for_retry(opening_retry_count + 1).await;
+                        }
+                        opening_retry_count += 1;
+                        continue;
+                    }
+                }
                 Err(_) => self.search_newer_directory().await,
             }
             if let Ok(admission) = &mut result
@@ -84,7 +108,8 @@ impl Session {
     }
 
     /// Returns a uniformly random cascade that accepts packets, among `ids` and the draining ones.
-    /// If there is none, it returns the first overloaded one, provided that it takes stamps.
+    /// If there is none, it returns the first overloaded one, provided that it takes stamps and
+    /// `may_use_stamps` is set.
     /// `preferred_id` precedes the other `ids`, but not the draining cascades.
     async fn find_accepting_cascade(
         &self,
@@ -92,27 +117,32 @@ impl Session {
         mut ids: Vec<CascadeId>,
         preferred_id: Option<CascadeId>,
         evidence: EpochEvidence,
+        may_use_stamps: bool,
     ) -> Result<Admission, RefusalError> {
         let (mut result, mut overloaded_count) = (Err(RefusalError::NoActiveCascade), 0);
         let mut first_overloaded = None;
         ids.extend(view.iter_draining_ids());
-        self.shuffle(&mut ids);
-        let is_active = |id: &CascadeId| view.directory.is_cascade_active(*id);
-        if let Some(first_index) = ids.iter().position(is_active)
+        let mut draw = CascadeDraw::new(self, ids);
+        // An open set lists the draining cascades that still take packets.
+        let has_reserve = view.directory.has_reserve_cascade();
+        let is_active = |id: &CascadeId| has_reserve || view.directory.is_cascade_active(*id);
+        if let Some(first_index) = draw.ids.iter().position(is_active)
             && let Some(index) =
-                ids.iter().position(|id| Some(*id) == preferred_id && is_active(id))
+                draw.ids.iter().position(|id| Some(*id) == preferred_id && is_active(id))
         {
-            ids.swap(first_index, index);
+            draw.ids.swap(first_index, index);
         }
-        // Draining cascades are usually closed, so those ahead of an active one are checked together.
-        for segment in ids.split_inclusive(is_active) {
-            let draining_checks = (segment.iter().filter(|id| !is_active(id)))
-                .filter_map(|&id| Some(self.check_draining_health(view.get_cascade(id)?)));
+        while !draw.ids.is_empty() {
+            // Draining cascades are usually closed, so those ahead of an active one are checked together.
+            let draining_count = draw.ids.iter().take_while(|id| !is_active(id)).count();
+            let draining_checks = (draw.ids.drain(..draining_count))
+                .filter_map(|id| Some(self.check_draining_health(view.get_cascade(id)?)));
             if let Some(admission) = join_all(draining_checks).await.into_iter().flatten().next() {
                 return Ok(admission);
             }
-            let active_id = segment.last().copied().filter(is_active);
-            let Some(cascade) = active_id.and_then(|id| view.get_cascade(id)) else { continue };
+            let Some(cascade) = draw.ids.pop_front().and_then(|id| view.get_cascade(id)) else {
+                continue;
+            };
             let overload_policy = if overloaded_count == 0 {
                 OverloadPolicy::RequireVotes
             } else {
@@ -120,20 +150,31 @@ impl Session {
             };
             let members = self.shuffle_members(cascade.entry_committee().members());
             result = self.check_health_with(cascade, &members, evidence, overload_policy).await;
-            if result.as_ref().is_err_and(RefusalError::is_overload) {
+            let Err(error) = &result else {
+                if Some(cascade.id) == preferred_id || draw.handle_acceptance(cascade.id) {
+                    break;
+                }
+                continue;
+            };
+            if error.is_overload() {
                 first_overloaded.get_or_insert((cascade, members));
                 overloaded_count += 1;
             }
-            if result.is_ok() || overloaded_count == MAX_OVERLOADED_CASCADE_COUNT {
+            if overloaded_count == MAX_OVERLOADED_CASCADE_COUNT {
                 break;
             }
+            draw.handle_refusal(cascade.id);
         }
-        if let (Err(_), Some((cascade, members))) = (&result, first_overloaded)
-            && let Some(admission) = self.check_stamped_health(cascade, &members).await
-        {
-            return Ok(admission);
+        match (result, first_overloaded) {
+            (Err(_), Some((cascade, _))) if !may_use_stamps => Err(RefusalError::Refusing {
+                cascade: cascade.id,
+                reason: RefusalReason::Overloaded,
+            }),
+            (Err(error), Some((cascade, members))) => {
+                self.check_stamped_health(cascade, &members).await.ok_or(error)
+            }
+            (result, _) => result,
         }
-        result
     }
 
     /// Returns a cascade of `ids` that is active according to f+1 of its entry members.

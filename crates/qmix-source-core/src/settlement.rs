@@ -299,7 +299,7 @@ impl Session {
             if !route.is_replacement || route.needs_stamps {
                 route.other_voters.clear();
             }
-            let result = match self.has_tracing_risk(submission, &view, &route) {
+            let result = match self.has_tracing_risk(submission, &route) {
                 true => Err(RefusalError::HeldTip.into()),
                 false => self.build_content(&view, &epoch, submission).await,
             };
@@ -343,18 +343,12 @@ impl Session {
     }
 
     /// The health check may show a risk that the scheduler did not know at the start of the slot.
-    fn has_tracing_risk(
-        &self,
-        submission: &Submission,
-        view: &DirectoryView,
-        route: &Route,
-    ) -> bool {
+    fn has_tracing_risk(&self, submission: &Submission, route: &Route) -> bool {
         match submission.hold_mode {
             None | Some(CoverMode::Off) => false,
             Some(CoverMode::Fixed(_)) => route.needs_stamps,
             Some(CoverMode::Directory) => {
-                route.needs_stamps
-                    || TracingRisk::find_in_directory(&view.directory, self.has_proxy).is_some()
+                route.needs_stamps || TracingRisk::find_in_network(self).is_some()
             }
         }
     }

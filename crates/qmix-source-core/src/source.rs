@@ -9,6 +9,7 @@ use qmix_protocol::{CascadeId, MemberIndex, MemberSet, Time};
 use crate::directory::mirror::Mirror;
 use crate::directory::view::{CascadeView, DirectoryView};
 use crate::health::congestion::CongestionDetector;
+use crate::open_set::ConfirmedOpenSet;
 use crate::task::connection::Connection;
 use crate::task::io::Io;
 use crate::{
@@ -27,6 +28,7 @@ pub struct SourceCore {
     pub(crate) has_proxy: bool,
     pub(crate) network: Arc<Network>,
     pub(crate) has_posted: Arc<AtomicBool>,
+    pub(crate) open_set: Arc<Mutex<Option<ConfirmedOpenSet>>>,
     /// The start of the last search of all mirrors.
     pub(crate) search_time: Arc<Mutex<Option<Time>>>,
 }
@@ -93,14 +95,15 @@ impl SourceCore {
             has_proxy,
             network: network.into(),
             has_posted: Arc::default(),
+            open_set: Arc::default(),
             search_time: Arc::default(),
         }
     }
 
     /// Returns a clone that opens the connections of a new process.
     pub fn clone_as_new_process(&self) -> Self {
-        let (has_posted, search_time) = Default::default();
-        Self { has_posted, search_time, ..self.clone() }
+        let (has_posted, open_set, search_time) = Default::default();
+        Self { has_posted, open_set, search_time, ..self.clone() }
     }
 
     /// Like [`Self::clone_as_new_process`], but the clone has also seen no congestion or

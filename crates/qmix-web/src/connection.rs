@@ -10,7 +10,7 @@ use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
 use qmix_http::{ConnectionError, RequestSender, receive_health_list, send_request, start_tls};
 use qmix_protocol::directory::RelayDescriptor;
-use qmix_source_core::{HealthList, MemberRequest};
+use qmix_source_core::{HealthList, HealthQuery, MemberRequest};
 use wasm_bindgen_futures::spawn_local;
 use ws_stream_wasm::{WsMeta, WsStream};
 
@@ -46,10 +46,10 @@ impl Socket {
     pub async fn run_handshake(
         self,
         relay: &RelayDescriptor,
-        is_health_check: bool,
+        health_query: Option<HealthQuery>,
     ) -> Result<(Connection, HealthList), ConnectionError> {
         let Self { bridge, stream } = self;
-        let mut stream = start_tls(stream.into_io(), relay, is_health_check).await?;
+        let mut stream = start_tls(stream.into_io(), relay, health_query).await?;
         let health_list = receive_health_list(&mut stream, relay).await?;
         bridge.record_answer();
         let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;

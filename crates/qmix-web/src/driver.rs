@@ -12,7 +12,7 @@ use qmix_protocol::Time;
 use qmix_protocol::directory::RelayDescriptor;
 use qmix_source_core::{
     BoxedRng, ConnectionId, EntryMarkers, EntryName, EntryRole, Event, Executor, HealthList,
-    MemberRequest, Now, Operation, Task, TransportError,
+    HealthQuery, MemberRequest, Now, Operation, Task, TransportError,
 };
 use rand::TryRngCore;
 use rand::rngs::OsRng;
@@ -95,8 +95,8 @@ impl Executor for Resources<'_> {
             Operation::Connect { connection, relay, responder } => {
                 responder.complete(self.connect(connection, &relay).await)
             }
-            Operation::Handshake { connection, relay, is_health_check, responder } => {
-                responder.complete(self.run_handshake(connection, &relay, is_health_check).await)
+            Operation::Handshake { connection, relay, health_query, responder } => {
+                responder.complete(self.run_handshake(connection, &relay, health_query).await)
             }
             Operation::Request { connection, request, responder } => {
                 responder.complete(self.send_request(connection, request).await)
@@ -150,10 +150,10 @@ impl Resources<'_> {
         &self,
         id: ConnectionId,
         relay: &RelayDescriptor,
-        is_health_check: bool,
+        health_query: Option<HealthQuery>,
     ) -> Result<HealthList, TransportError> {
         let socket = self.sockets.borrow_mut().remove(&id).expect("`Connect` has succeeded");
-        let (connection, health_list) = socket.run_handshake(relay, is_health_check).await?;
+        let (connection, health_list) = socket.run_handshake(relay, health_query).await?;
         self.connections.borrow_mut().insert(id, connection);
         Ok(health_list)
     }

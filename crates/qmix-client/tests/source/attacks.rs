@@ -158,11 +158,11 @@ async fn old_directory_does_not_show_whether_it_lists_the_recipient() {
         let paths: BTreeSet<_> = network.lock_state().requests.iter().cloned().collect();
         (is_outdated, paths, network.count_distinct_packets())
     };
-    // With a gateway's help, the source also gets an epoch from before version 2.
+    // In the second case, a gateway offers an epoch from before version 2.
     for faults in [&[][..], &[Behavior::OfferEpoch(4999)]] {
         let traffic = observe_send(faults, MAILBOX).await;
         assert_eq!(traffic, observe_send(faults, "new").await);
-        assert_eq!((traffic.0, traffic.2), (faults.is_empty(), faults.len()));
+        assert_eq!((traffic.0, traffic.2), (true, 0));
     }
 
     // The control connects only if its directory lists the mailbox.

@@ -13,7 +13,7 @@ use crate::driver::{Action, DiskState, Event, Input, RecordError, StateMachine};
 use crate::ids::{GroupIndex, MemberSet, Time};
 use crate::message::Message;
 use crate::recovery::RecoveryCheck;
-use crate::signed_status::EntryStatus;
+use crate::signed_status::{EntryStatus, OpenSetSummary};
 use running::RunningMember;
 use status_rounds::StatusRounds;
 
@@ -75,7 +75,12 @@ impl Member {
             Ok(_) if !has_quorum => Err(RefusalReason::NoQuorum { group: ENTRY_GROUP }),
             result => result.map_err(|refusal| refusal.reason),
         };
-        EntryStatus { admission, directory_version: directory.version, open_set_sequence: 0 }
+        let open_set = context.open_set.as_ref().filter(|view| view.is_current).map(|view| {
+            let (cascades, page_interval_ms) =
+                (view.set.cascades.clone(), view.set.page_interval_ms);
+            OpenSetSummary { cascades, page_interval_ms }
+        });
+        EntryStatus { admission, directory_version: directory.version, open_set }
     }
 
     fn poll_status_rounds(&mut self) {

@@ -8,6 +8,7 @@ use qmix_crypto::{Digest, MerkleTree};
 
 use crate::api::Response;
 use crate::context::Context;
+use crate::directory::MAX_CASCADE_COUNT;
 use crate::driver::{Action, RequestId};
 use crate::ids::{MemberIndex, MemberSet, Time};
 use crate::message::status::Message;
@@ -37,8 +38,8 @@ struct Round {
 impl Round {
     /// Returns the members whose statuses the sources get, or `None` while further ones may help.
     ///
-    /// The f fastest replies may be lies. So a refusal that the gateway does not share, and a newer
-    /// directory or open set, end the round only once 2f+1 members have replied.
+    /// The f fastest replies may be lies. So a newer directory or another open set ends the round only
+    /// once 2f+1 members have replied, and a refusal that the gateway does not share needs 2f+1.
     fn select_members(&self, context: &mut Context) -> Option<MemberSet> {
         let own = &self.statuses[&context.own_index()].status;
         let committee = context.committee();
@@ -46,19 +47,27 @@ impl Round {
             let counted = self.statuses.iter().filter(|(_, item)| is_counted(&item.status));
             let select_equal = |(_, first): (_, &SignedStatus)| -> MemberSet {
                 (counted.clone())
-                    .filter(|(_, item)| item.status.admission == first.status.admission)
+                    .filter(|(_, item)| {
+                        (&item.status.admission, &item.status.open_set)
+                            == (&first.status.admission, &first.status.open_set)
+                    })
                     .map(|(&member, _)| member)
                     .collect()
             };
             counted.clone().map(select_equal).find(|set| set.len() > committee.fault_count())
         };
+        let is_useful =
+            |status: &EntryStatus| status.admission.is_ok() || status.admission == own.admission;
         let agreeing_members = find_agreement(&|status| {
-            status.is_covered_by(own)
-                && (status.admission.is_ok() || status.admission == own.admission)
+            is_useful(status)
+                && status.directory_version <= own.directory_version
+                && status.open_set == own.open_set
         });
+        let refusal_count = self.statuses.values().filter(|item| !is_useful(&item.status)).count();
         let is_final = self.repliers == committee.members()
+            || refusal_count >= committee.quorum_size()
             || (self.statuses.len() >= committee.quorum_size()
-                && find_agreement(&|_| true).is_some());
+                && find_agreement(&is_useful).is_some());
         agreeing_members.or_else(|| {
             (is_final || context.is_due(self.deadline))
                 .then(|| self.statuses.keys().copied().collect())
@@ -109,7 +118,12 @@ impl StatusRounds {
                     |round: &&mut Round| round.root == root && !round.repliers.contains(from);
                 let Some(round) = self.rounds.iter_mut().find(is_awaiting) else { return };
                 round.repliers.insert(from);
-                if signed.is_valid(context.committee(), from, root) {
+                // A longer list could make the sources' answers exceed their limit.
+                let cascade_count =
+                    signed.status.open_set.as_ref().map_or(0, |set| set.cascades.len());
+                if cascade_count <= MAX_CASCADE_COUNT
+                    && signed.is_valid(context.committee(), from, root)
+                {
                     round.statuses.insert(from, signed);
                 }
             }

@@ -24,7 +24,7 @@ use tokio::time::timeout;
 
 use super::challenge::ChallengeSlot;
 use super::stamp_load::StampLoad;
-use crate::handle::{MemberHandle, RelayHandle, list_disconnected_members};
+use crate::handle::{MemberHandle, RelayHandle};
 use crate::input_queue::RETRY_AFTER_MS;
 use crate::net::listener::EvictionLock;
 
@@ -159,7 +159,7 @@ fn get_admission(
     is_stamped: bool,
 ) -> Result<Epoch, Refusal> {
     let epoch = status.get_admission(&relay.get_directory(), is_stamped)?;
-    if has_too_few_links(member) { Err(NO_QUORUM) } else { Ok(epoch) }
+    if member.has_too_few_links() { Err(NO_QUORUM) } else { Ok(epoch) }
 }
 
 /// `signed_epoch` is the one that f+1 members offer. While an epoch closes, it may not be the member's own.
@@ -202,13 +202,6 @@ async fn get_epoch(
 fn encode_if_ready(value: Option<impl borsh::BorshSerialize>) -> RouteResult {
     let build_error = || (StatusCode::SERVICE_UNAVAILABLE, RefusalReason::NotReady.to_string());
     value.as_ref().map(encode).ok_or_else(build_error)
-}
-
-/// A crash closes a connection seconds before the member misses its heartbeats. A packet posted in
-/// between would stay pending until the group returns.
-fn has_too_few_links(member: &MemberHandle) -> bool {
-    list_disconnected_members(&member.transport, ENTRY_GROUP).len()
-        > member.config.signer.committee.fault_count()
 }
 
 async fn get_epoch_keys(

@@ -97,10 +97,16 @@ impl DirectoryView {
         Ok(mailbox)
     }
 
-    /// Returns the active cascades and the others.
+    /// Returns the active and reserve cascades, and the others.
     pub fn partition_cascades(&self) -> (Vec<CascadeId>, Vec<CascadeId>) {
-        let ids = self.directory.cascades.iter().map(|cascade| cascade.id);
-        ids.partition(|&id| self.directory.is_cascade_active(id))
+        let list_ids = |is_in_use| {
+            let cascades = self.directory.cascades.iter();
+            cascades
+                .filter(|item| item.state.is_in_use() == is_in_use)
+                .map(|item| item.id)
+                .collect()
+        };
+        (list_ids(true), list_ids(false))
     }
 
     pub fn iter_draining_ids(&self) -> impl Iterator<Item = CascadeId> {

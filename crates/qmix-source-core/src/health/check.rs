@@ -3,11 +3,14 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use qmix_protocol::api::RefusalReason;
+use qmix_protocol::signed_status::OpenSetSummary;
 use qmix_protocol::{Epoch, MemberIndex, MemberSet, Time};
 
 use super::failures::{Failures, HealthFailure};
 use super::{Admission, Answer, EpochEvidence, Offer, OverloadPolicy, Route};
 use crate::directory::view::CascadeView;
+use crate::open_set::ConfirmedOpenSet;
 use crate::{RefusalError, SourceCore, lock_value};
 
 pub(super) enum Step<'a> {
@@ -38,6 +41,12 @@ pub(super) struct HealthCheck<'a> {
     source: &'a SourceCore,
     cascade: &'a CascadeView,
     overload_policy: OverloadPolicy,
+    /// Each request asks for a signed status.
+    pub has_nonces: bool,
+    /// The cascade must be in a confirmed open set, or be active while its members confirm none.
+    needs_open_set: bool,
+    /// What each member has last signed.
+    open_sets: BTreeMap<MemberIndex, Option<OpenSetSummary>>,
     /// In the order in which they are asked.
     members: &'a [MemberIndex],
     asked_count: usize,
@@ -65,7 +74,15 @@ impl<'a> HealthCheck<'a> {
             EpochEvidence::SignedStatus => 1,
             EpochEvidence::Votes => cascade.entry_committee().fault_count() + 1,
         };
+        let has_reserve = source.get_directory().has_reserve_cascade();
+        let has_nonces = evidence == EpochEvidence::SignedStatus
+            || (has_reserve
+                && overload_policy != OverloadPolicy::UseStamps
+                && source.get_open_set().is_none());
         let mut check = Self {
+            has_nonces,
+            needs_open_set: has_nonces && has_reserve,
+            open_sets: BTreeMap::new(),
             source,
             cascade,
             overload_policy,
@@ -104,12 +121,34 @@ impl<'a> HealthCheck<'a> {
     pub fn handle_answer(&mut self, now: Time, member: MemberIndex, answer: Answer) -> Step<'a> {
         self.awaited.remove(member);
         for (signer, status) in answer.statuses {
+            self.open_sets.insert(signer, status.open_set);
             match status.admission {
                 Ok(epoch) => {
                     self.votes.entry(epoch).or_default().add_vote(signer, status.directory_version)
                 }
+                // Lanes fill separately, and a cheater could always pick a full one.
+                Err(RefusalReason::Overloaded) => {}
                 Err(reason) => self.failures.add_failure(signer, HealthFailure::Refused(reason)),
             }
+        }
+        if self.needs_open_set
+            && let Some(open_set) = self.find_confirmed_open_set()
+        {
+            let (id, time) = (self.cascade.id, self.start_time);
+            let is_open = match open_set {
+                Some(set) => {
+                    self.source.record_open_set(ConfirmedOpenSet { set: set.clone(), time });
+                    set.cascades.contains(&id)
+                }
+                None => self.source.get_directory().is_cascade_active(id),
+            };
+            if !is_open {
+                return Step::Finish(Err(RefusalError::Refusing {
+                    cascade: id,
+                    reason: RefusalReason::Inactive,
+                }));
+            }
+            self.needs_open_set = false;
         }
         match answer.offer {
             Ok(offer) => self.handle_offer(now, member, offer),
@@ -123,7 +162,7 @@ impl<'a> HealthCheck<'a> {
         let votes = self.votes.entry(offer.epoch.epoch).or_default();
         votes.add_vote(member, offer.directory_version);
         votes.offers.push((member, offer));
-        if votes.members.len() > fault_count {
+        if votes.members.len() > fault_count && !self.needs_open_set {
             let votes = std::mem::take(votes);
             return Step::Finish(Ok(self.build_admission(votes)));
         }
@@ -134,22 +173,25 @@ impl<'a> HealthCheck<'a> {
         }
         // The cascade is not overloaded, and the awaited members may be silent.
         self.hedge_time = self.hedge_time.min(now + self.source.timing.health_hedge_delay);
-        self.ask_members((fault_count + 1).saturating_sub(expected_count))
+        let min_count = usize::from(self.awaited.difference(self.overdue).is_empty());
+        self.ask_members((fault_count + 1).saturating_sub(expected_count).max(min_count))
+    }
+
+    /// Returns the value that f+1 members have signed.
+    fn find_confirmed_open_set(&self) -> Option<&Option<OpenSetSummary>> {
+        let count_signers = |set| self.open_sets.values().filter(|other| *other == set).count();
+        self.open_sets.values().find(|set| count_signers(*set) > self.get_fault_count())
     }
 
     fn handle_failure(&mut self, member: MemberIndex, failure: HealthFailure) -> Step<'a> {
         self.suspects.insert(member);
         let is_trusted =
             self.overload_policy == OverloadPolicy::TrustOneMember && failure.is_overload();
-        let is_refusal = failure.is_about_cascade() && failure.get_reason().is_some();
         self.failures.add_failure(member, failure);
         if is_trusted || self.failures.is_conclusive() {
             return self.fail_check();
         }
-        // If the cascade refuses, the next round trip should prove that.
-        let expected_count = self.failures.count_cascade_failures() + self.awaited.len();
-        let missing_count = (self.get_fault_count() + 1).saturating_sub(expected_count);
-        self.ask_members(if is_refusal { missing_count.max(1) } else { 1 })
+        self.ask_members(1)
     }
 
     /// Every member has answered, without a decision.

@@ -41,7 +41,7 @@ impl HealthFailure {
     }
 
     /// An honest member whose own lane is stopped is not ready, while the others take packets.
-    pub fn is_about_cascade(&self) -> bool {
+    fn is_about_cascade(&self) -> bool {
         !matches!(self, Self::Refused(RefusalReason::NotReady))
     }
 }

@@ -153,9 +153,9 @@ impl Session {
         let now = self.io.get_time();
         let (mut check, mut step) =
             HealthCheck::start(self, cascade, members, evidence, overload_policy, now);
+        let has_nonces = check.has_nonces;
         let draw_query = || {
-            let nonce = (evidence == EpochEvidence::SignedStatus)
-                .then(|| StatusNonce(self.io.lock_rng().random()));
+            let nonce = has_nonces.then(|| StatusNonce(self.io.lock_rng().random()));
             (overload_policy != OverloadPolicy::UseStamps).then_some(HealthQuery { nonce })
         };
         let mut requests = FuturesUnordered::new();

@@ -81,6 +81,8 @@ pub struct SchedulerCore<E> {
     overload_end_time: Option<Time>,
     /// The end of [`crate::TracingRisk::SlowLink`].
     congestion_end_time: Option<Time>,
+    /// Until then, other pages may not have learned that the network has shortened the interval.
+    long_interval_end_time: Option<Time>,
     listed_tips: Vec<ListedTip>,
     /// The tips of other processes of which this one has refused a copy. Once such an entry is
     /// gone, its tip is saved or discarded.
@@ -91,7 +93,7 @@ impl<E: Clone> SchedulerCore<E> {
     pub fn new(rng: BoxedRng, source: SourceCore, cover_mode: CoverMode) -> Self {
         let tracks_congestion = cover_mode != CoverMode::Off;
         let source = SourceCore { tracks_congestion, ..source };
-        let pacing = Pacing::select(cover_mode, &source.get_directory(), source.has_proxy);
+        let pacing = Pacing::select(cover_mode, &source);
         Self {
             source,
             cover_mode,
@@ -102,6 +104,7 @@ impl<E: Clone> SchedulerCore<E> {
             was_last_slot_retry: false,
             overload_end_time: None,
             congestion_end_time: None,
+            long_interval_end_time: None,
             listed_tips: Vec::new(),
             foreign_tips: Vec::new(),
         }
@@ -176,6 +179,14 @@ impl<E: Clone> SchedulerCore<E> {
     pub fn accept_tracing_risk(&mut self, id: TipId) -> bool {
         let job = self.queues.queued.iter_mut().find(|job| job.id == id);
         job.map(|job| job.accepts_tracing_risk = true).is_some()
+    }
+
+    /// Sends the queued tip `id` without a slot, which shows an observer that the packet is a tip. Returns
+    /// `false` if `id` is not queued, or is in the state `Traceable`.
+    pub fn send_tip_now(&mut self, now: Time, id: TipId) -> bool {
+        let is_due = self.queues.queued.iter().any(|job| job.id == id && !self.queues.is_held(job));
+        let job = is_due.then(|| take_job(&mut self.queues.queued, id)).flatten();
+        job.map(|job| self.send_packet(now, SlotContent::Job(job.into()), None)).is_some()
     }
 
     /// Drops the waiting entries that another process has bound to its proxy.

@@ -5,9 +5,11 @@
 
 use std::time::Duration;
 
-use qmix_protocol::directory::{CascadeState, Directory, Parameters};
+use qmix_protocol::directory::Parameters;
 use rand::Rng;
 use rand_distr::Exp1;
+
+use crate::SourceCore;
 
 const MAX_SLOT_INTERVAL: Duration = Duration::from_millis(Parameters::MAX_PAGE_INTERVAL_MS as u64);
 /// The maximum relative deviation of a slot's delay from the interval. A constant delay would let
@@ -26,7 +28,8 @@ const MAX_RESUME_DELAY: Duration = Duration::from_secs(30);
 pub enum CoverMode {
     /// Tips are sent at once, without cover.
     Off,
-    /// One packet per `page_interval_ms` or `proxy_page_interval_ms` of the directory.
+    /// One packet per `page_interval_ms` or `proxy_page_interval_ms` of the directory, or per
+    /// interval of the open set.
     Directory,
     Fixed(Duration),
 }
@@ -57,16 +60,24 @@ impl Pacing {
         }
     }
 
-    /// Returns `None` without cover. The active cascade with the longest interval decides, so that
+    /// Returns `None` without cover. The cascade in use with the longest interval decides, so that
     /// adding one with default parameters does not overload a large network.
-    pub(crate) fn select(mode: CoverMode, directory: &Directory, has_proxy: bool) -> Option<Self> {
+    pub(crate) fn select(mode: CoverMode, source: &SourceCore) -> Option<Self> {
+        let (directory, has_proxy) = (source.get_directory(), source.has_proxy);
         let pacing = (directory.cascades.iter())
             .map(|cascade| (cascade.state, Self::new(&cascade.parameters, has_proxy)))
-            .max_by_key(|(state, pacing)| (*state == CascadeState::Active, pacing.base_interval))
+            .max_by_key(|(state, pacing)| (state.is_in_use(), pacing.base_interval))
             .map_or_else(|| Self::new(&Parameters::default(), has_proxy), |(_, pacing)| pacing);
         match mode {
             CoverMode::Off => None,
-            CoverMode::Directory => Some(pacing),
+            CoverMode::Directory => {
+                let interval = source.get_page_interval().unwrap_or_default();
+                Some(Self {
+                    base_interval: pacing.base_interval.max(interval),
+                    tip_delay_unit: pacing.tip_delay_unit.max(interval),
+                    ..pacing
+                })
+            }
             CoverMode::Fixed(interval) => Some(Self {
                 base_interval: interval,
                 tip_delay_unit: interval,

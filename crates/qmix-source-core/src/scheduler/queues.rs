@@ -148,7 +148,7 @@ impl<E: Clone> JobQueues<E> {
         status
     }
 
-    fn is_held(&self, job: &Job<E>) -> bool {
+    pub fn is_held(&self, job: &Job<E>) -> bool {
         self.status.tracing_risk.is_some() && job.is_held_by_risk()
     }
 

@@ -7,7 +7,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::queues::MAX_CLAIMED_UNSETTLED_COUNT;
-use super::tracing_risk::{OVERLOAD_INTERVAL_COUNT, list_covered_cascades};
+use super::tracing_risk::{LONG_INTERVAL_COUNT, OVERLOAD_INTERVAL_COUNT, list_covered_cascades};
 use crate::{
     CoverMode, Pacing, SchedulerAction, SchedulerCore, SlotContent, SourceCore, TracingRisk,
     lock_value,
@@ -44,12 +44,12 @@ impl<E: Clone> SchedulerCore<E> {
     }
 
     fn schedule_slot(&mut self, now: Time) {
-        let SourceCore { network, has_proxy, .. } = &self.source;
+        let SourceCore { network, .. } = &self.source;
         if self.cover_mode != CoverMode::Off && lock_value(&network.overload_claim).is_some() {
             self.actions.push_back(SchedulerAction::VerifyOverload);
         }
         let was_overloaded = network.take_overload();
-        let pacing = Pacing::select(self.cover_mode, &self.source.get_directory(), *has_proxy);
+        let pacing = Pacing::select(self.cover_mode, &self.source);
         self.queues.pacing = (pacing.zip(self.queues.pacing))
             .map(|(pacing, previous)| pacing.adjust_for_overload(&previous, was_overloaded));
         self.update_tracing_risk(now, was_overloaded);
@@ -67,10 +67,15 @@ impl<E: Clone> SchedulerCore<E> {
             let end_time = now + pacing.get_slot_interval() * OVERLOAD_INTERVAL_COUNT;
             self.overload_end_time = self.overload_end_time.max(Some(end_time));
         }
+        let end_time =
+            self.source.get_page_interval().map(|interval| now + interval * LONG_INTERVAL_COUNT);
+        self.long_interval_end_time = self.long_interval_end_time.max(end_time);
         let risk = if pacing.is_slowed() || self.overload_end_time > Some(now) {
             Some(TracingRisk::Overload)
         } else if self.cover_mode == CoverMode::Directory {
-            TracingRisk::find_in_directory(&self.source.get_directory(), self.source.has_proxy)
+            let was_long = self.long_interval_end_time > Some(now);
+            TracingRisk::find_in_network(&self.source)
+                .or(was_long.then_some(TracingRisk::LongInterval))
         } else {
             None
         };
@@ -79,10 +84,10 @@ impl<E: Clone> SchedulerCore<E> {
     }
 
     fn fill_slot(&mut self, now: Time) {
-        let SourceCore { network, has_proxy, timing, .. } = &self.source;
+        let SourceCore { network, timing, .. } = &self.source;
         let Some(pacing) = self.queues.pacing else { return self.send_waiting_packets(now) };
         let covered_ids = match self.cover_mode {
-            CoverMode::Directory => list_covered_cascades(&self.source.get_directory(), *has_proxy),
+            CoverMode::Directory => list_covered_cascades(&self.source),
             _ => Vec::new(),
         };
         // Each further packet would delay the earlier ones, until all of them time out.

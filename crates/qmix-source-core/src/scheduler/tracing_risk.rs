@@ -7,10 +7,12 @@ use qmix_protocol::CascadeId;
 use qmix_protocol::directory::{Cascade, CascadeState, Directory, Parameters};
 use serde::Serialize;
 
-use crate::{CoverMode, Pacing};
+use crate::{CoverMode, Pacing, SourceCore};
 
 /// Another page may have doubled its interval once more, and recovers in four times that interval.
 pub(crate) const OVERLOAD_INTERVAL_COUNT: u32 = 8;
+/// A page learns an interval in its next slot, and applies it after the following one.
+pub(crate) const LONG_INTERVAL_COUNT: u32 = 3;
 
 /// A slot has a packet for each of at most this many active cascades. Through Tor, that takes five new
 /// circuits per second.
@@ -22,39 +24,48 @@ const MAX_COVERED_CASCADE_COUNT: usize = 4;
 pub enum TracingRisk {
     /// Pages send less often than the directory says, or have done so recently.
     Overload,
-    /// More than `MAX_COVERED_CASCADE_COUNT` are active, so a slot reaches only one of them.
+    /// More than `MAX_COVERED_CASCADE_COUNT` are open, so a slot reaches only one of them.
     SeveralCascades,
-    /// The directory's page interval is too long for the cascade's batches.
+    /// The page interval of the directory or the open set is too long for the cascade's batches, or was
+    /// so recently that other pages still wait for their slot.
     LongInterval,
     /// This page skips slots, or has done so recently, so it stands out if it is in every batch of a tip.
     SlowLink,
 }
 
 impl TracingRisk {
-    pub(crate) fn find_in_directory(directory: &Directory, has_proxy: bool) -> Option<Self> {
-        let mut cascades = iter_active_cascades(directory);
-        if cascades.clone().count() > MAX_COVERED_CASCADE_COUNT {
+    /// Returns the risk that follows from the directory and the open set.
+    pub(crate) fn find_in_network(source: &SourceCore) -> Option<Self> {
+        let (directory, has_proxy) = (source.get_directory(), source.has_proxy);
+        let cascades = list_open_cascades(source, &directory);
+        if cascades.len() > MAX_COVERED_CASCADE_COUNT {
             return Some(Self::SeveralCascades);
         }
-        let interval =
-            Pacing::select(CoverMode::Directory, directory, has_proxy)?.get_slot_interval();
-        cascades
-            .any(|cascade| interval > compute_max_interval(&cascade.parameters, has_proxy))
+        let interval = Pacing::select(CoverMode::Directory, source)?.get_slot_interval();
+        let is_too_long =
+            |item: &&Cascade| interval > compute_max_interval(&item.parameters, has_proxy);
+        (source.get_page_interval().is_some() || cascades.iter().any(is_too_long))
             .then_some(Self::LongInterval)
     }
 }
 
-fn iter_active_cascades(directory: &Directory) -> impl Iterator<Item = &Cascade> + Clone {
-    directory.cascades.iter().filter(|cascade| cascade.state == CascadeState::Active)
+/// Returns the cascades of the open set, or the active ones if the source knows of none.
+fn list_open_cascades<'a>(source: &SourceCore, directory: &'a Directory) -> Vec<&'a Cascade> {
+    let open_set = source.get_open_set();
+    let is_open = |cascade: &&Cascade| match &open_set {
+        Some(set) => set.cascades.contains(&cascade.id),
+        None => cascade.state == CascadeState::Active,
+    };
+    directory.cascades.iter().filter(is_open).collect()
 }
 
 /// Returns the cascades to each of which a slot sends one packet, so that the page is in all their
 /// batches. The list is empty if pages miss batches anyway, and a slot then has a single packet.
-pub(crate) fn list_covered_cascades(directory: &Directory, has_proxy: bool) -> Vec<CascadeId> {
-    if TracingRisk::find_in_directory(directory, has_proxy).is_some() {
+pub(crate) fn list_covered_cascades(source: &SourceCore) -> Vec<CascadeId> {
+    if TracingRisk::find_in_network(source).is_some() {
         return Vec::new();
     }
-    iter_active_cascades(directory).map(|cascade| cascade.id).collect()
+    list_open_cascades(source, &source.get_directory()).iter().map(|cascade| cascade.id).collect()
 }
 
 /// Returns the interval that gives a page as many packets in a batch as the defaults do.

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use qmix_protocol::{MemberIndex, Time};
+use qmix_protocol::directory::{Cascade, CascadeState, Directory};
+use qmix_protocol::signed_status::OpenSetSummary;
+use qmix_protocol::{CascadeId, MemberIndex, Time};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -37,14 +39,17 @@ pub enum Step {
 
 struct RunningTask<T> {
     task: Task<T>,
-    connections: BTreeMap<ConnectionId, MemberIndex>,
+    connections: BTreeMap<ConnectionId, (usize, MemberIndex)>,
     /// The results of operations, with the times at which they arrive.
     events: BTreeMap<OperationId, (Time, Event)>,
 }
 
 pub struct Driver<T> {
     pub now: Time,
+    /// The entry group of cascade 0.
     pub group: Group,
+    /// Those of the cascades from 1 on.
+    pub other_groups: Vec<Group>,
     pub source: SourceCore,
     /// `None` makes each write fail.
     pub store_duration: Option<Duration>,
@@ -58,11 +63,12 @@ pub struct Driver<T> {
 
 impl<T> Driver<T> {
     pub fn new(seed: u64, faults: &[Behavior]) -> Self {
-        let group = Group::new(faults);
+        let group = Group::new(CascadeId(0), faults);
         let source = SourceCore::new(group.directory.clone(), false);
         Self {
             now: Time::default(),
             group,
+            other_groups: Vec::new(),
             source,
             store_duration: Some(Duration::from_millis(10)),
             download_duration: ROUND_TRIP,
@@ -72,6 +78,35 @@ impl<T> Driver<T> {
             tasks: Vec::new(),
             rng: ChaCha8Rng::seed_from_u64(seed),
         }
+    }
+
+    /// Returns a driver for a network of `cascade_count` reserve cascades.
+    pub fn with_reserves(seed: u64, cascade_count: u32, open_ids: &[u32]) -> Self {
+        let mut driver = Self::new(seed, &[]);
+        driver.other_groups = (1..cascade_count).map(|id| Group::new(CascadeId(id), &[])).collect();
+        let state = CascadeState::Reserve;
+        let cascades = driver
+            .iter_groups_mut()
+            .map(|group| Cascade { state, ..group.directory.cascades[0].clone() });
+        let cascades = cascades.collect();
+        driver.group.directory = Directory { cascades, ..(*driver.group.directory).clone() }.into();
+        driver.source = SourceCore::new(driver.group.directory.clone(), false);
+        driver.set_open_set(open_ids, None);
+        driver
+    }
+
+    pub fn set_open_set(&mut self, open_ids: &[u32], page_interval_ms: Option<u32>) {
+        let cascades = open_ids.iter().copied().map(CascadeId).collect();
+        let set = OpenSetSummary { cascades, page_interval_ms };
+        for (id, group) in (0..).zip(self.iter_groups_mut()) {
+            group.open_set = Some(set.clone());
+            group.default_behavior =
+                if open_ids.contains(&id) { Behavior::Honest } else { Behavior::Inactive };
+        }
+    }
+
+    pub fn iter_groups_mut(&mut self) -> impl Iterator<Item = &mut Group> {
+        std::iter::once(&mut self.group).chain(&mut self.other_groups)
     }
 
     pub fn create_rng(&mut self) -> BoxedRng {
@@ -175,25 +210,29 @@ impl<T> Driver<T> {
     /// Returns the result and the time that it takes, or `None` if there never is one.
     fn execute(&mut self, index: usize, operation: Operation) -> Option<(Duration, Event)> {
         let (now, connections) = (self.now, &mut self.tasks[index].connections);
+        let mut groups = std::iter::once(&mut self.group).chain(&mut self.other_groups);
         let mut record_step = |step| self.trace.push((now, step));
         Some(match operation {
             Operation::Connect { connection, relay, responder } => {
                 let member = MemberIndex(relay.name.parse().unwrap());
-                connections.insert(connection, member);
+                connections.insert(connection, (relay.public_address.parse().unwrap(), member));
                 record_step(Step::Connect(member));
                 (ROUND_TRIP, responder.complete(Ok(())))
             }
             Operation::Handshake { connection, health_query, responder, .. } => {
                 let nonce = health_query.and_then(|query| query.nonce);
                 let list = match health_query {
-                    Some(_) => self.group.answer_handshake(connections[&connection], nonce)?,
+                    Some(_) => {
+                        let (cascade, member) = connections[&connection];
+                        groups.nth(cascade)?.answer_handshake(member, nonce)?
+                    }
                     None => HealthList::default(),
                 };
                 let round_trip_count = 1 + u32::from(nonce.is_some());
                 (ROUND_TRIP * round_trip_count, responder.complete(Ok(list)))
             }
             Operation::Request { connection, request, responder } => {
-                let member = connections[&connection];
+                let (cascade, member) = connections[&connection];
                 match &request {
                     MemberRequest::Challenge => record_step(Step::Challenge),
                     MemberRequest::Post { packet, .. } => {
@@ -202,7 +241,7 @@ impl<T> Driver<T> {
                     MemberRequest::Inclusion { .. } => record_step(Step::Query(member)),
                     _ => {}
                 }
-                let body = self.group.answer_request(member, request)?;
+                let body = groups.nth(cascade)?.answer_request(member, request)?;
                 (ROUND_TRIP, responder.complete(Ok(body.into())))
             }
             Operation::LoadDirectory(responder) => {

@@ -20,7 +20,7 @@ use qmix_protocol::directory::{
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::packet_format::DirectorySummary;
 use qmix_protocol::signed_status::{
-    EntryStatus, SignedStatus, StatusNonce, StatusProof, StatusStatement,
+    EntryStatus, OpenSetSummary, SignedStatus, StatusNonce, StatusProof, StatusStatement,
 };
 use qmix_protocol::{CascadeId, Epoch, MemberIndex, MemberSet};
 
@@ -49,6 +49,9 @@ pub enum Behavior {
     OfferClosedEpoch(FalseProof),
     /// Sends no signed status.
     OmitStatus,
+    Inactive,
+    /// Accepts, and with its colluder signs an open set of only its own cascade.
+    ClaimOnlyCascade,
 }
 
 /// What two cheaters can show without the help of an honest member.
@@ -67,6 +70,7 @@ pub enum FalseProof {
 pub struct Group {
     pub directory: Arc<Directory>,
     pub epoch: Epoch,
+    pub open_set: Option<OpenSetSummary>,
     /// Members take these behaviors in the order in which they are first asked.
     pub faults: VecDeque<Behavior>,
     pub default_behavior: Behavior,
@@ -78,16 +82,16 @@ pub struct Group {
 }
 
 impl Group {
-    pub fn new(faults: &[Behavior]) -> Self {
+    pub fn new(id: CascadeId, faults: &[Behavior]) -> Self {
         let describe_relay = |(index, secret): (u8, &Arc<IdentitySecret>)| RelayDescriptor {
             name: index.to_string(),
             identity: secret.get_public(),
             peer_address: String::new(),
-            public_address: String::new(),
+            public_address: id.to_string(),
             bandwidth_mbit: None,
         };
         let cascade = Cascade {
-            id: CascadeId(0),
+            id,
             state: CascadeState::Active,
             parameters: Parameters::default(),
             groups: vec![(0..).zip(&*SECRETS).map(describe_relay).collect()],
@@ -116,6 +120,7 @@ impl Group {
         Self {
             directory: directory.into(),
             epoch: Epoch(10),
+            open_set: None,
             faults: faults.iter().copied().collect(),
             default_behavior: Behavior::Honest,
             assigned_behaviors: BTreeMap::new(),
@@ -123,6 +128,10 @@ impl Group {
             signers: signers.collect(),
             keys: BTreeMap::new(),
         }
+    }
+
+    fn get_id(&self) -> CascadeId {
+        self.signers[0].committee.cascade
     }
 
     fn assign_behavior(&mut self, member: MemberIndex) -> Behavior {
@@ -142,13 +151,16 @@ impl Group {
         let (health, nonce) = match behavior {
             Behavior::Silent => return None,
             Behavior::Overloaded => (Health::Refusing(OVERLOADED), None),
+            Behavior::Inactive => {
+                (Health::Refusing(Refusal { reason: RefusalReason::Inactive, ..OVERLOADED }), nonce)
+            }
             Behavior::OmitStatus => (self.build_offer(self.epoch), None),
             Behavior::OfferClosedEpoch(_) => (self.build_offer(Epoch(self.epoch.0 - 1)), nonce),
             _ => (self.build_offer(self.epoch), nonce),
         };
-        let proof = nonce.map(|nonce| (CascadeId(0), self.build_proof(member, behavior, nonce)));
+        let proof = nonce.map(|nonce| (self.get_id(), self.build_proof(member, behavior, nonce)));
         Some(HealthList {
-            answers: [(CascadeId(0), health)].into(),
+            answers: [(self.get_id(), health)].into(),
             proofs: proof.into_iter().collect(),
         })
     }
@@ -165,13 +177,20 @@ impl Group {
         let nonce = if defect == Some(FalseProof::Replayed) { StatusNonce([0; 16]) } else { nonce };
         let tree = MerkleTree::new(vec![Digest([1; 32]), nonce.compute_leaf()]);
         let build_status = |epoch| EntryStatus {
-            admission: Ok(epoch),
+            admission: match self.default_behavior {
+                Behavior::Inactive => Err(RefusalReason::Inactive),
+                _ => Ok(epoch),
+            },
             directory_version: 1,
-            open_set_sequence: 0,
+            open_set: self.open_set.clone(),
         };
-        let status = build_status(Epoch(self.epoch.0 - u64::from(defect.is_some())));
         let sign_status = |offset: u8| {
             let member = MemberIndex((gateway.0 + offset) % 7);
+            let mut status = build_status(Epoch(self.epoch.0 - u64::from(defect.is_some())));
+            if behavior == Behavior::ClaimOnlyCascade && offset < 2 {
+                let set = OpenSetSummary { cascades: vec![self.get_id()], page_interval_ms: None };
+                (status.admission, status.open_set) = (Ok(self.epoch), Some(set));
+            }
             let (signer, signed_status) = match (offset, defect) {
                 (2, Some(FalseProof::TooFewSigners)) => return None,
                 (2, Some(FalseProof::ForgedSignature)) => (gateway, status.clone()),
@@ -180,7 +199,7 @@ impl Group {
             };
             let statement = StatusStatement { root: tree.root(), status: &signed_status };
             let signature = self.signers[signer.index()].sign(&statement);
-            Some((member, SignedStatus { status: status.clone(), signature }))
+            Some((member, SignedStatus { status, signature }))
         };
         StatusProof { path: tree.get_proof(1), statuses: (0..3).filter_map(sign_status).collect() }
     }
@@ -220,7 +239,12 @@ impl Group {
     fn build_offer(&mut self, epoch: Epoch) -> Health {
         if !self.keys.contains_key(&epoch) {
             let layout = self.signers[0].committee.layout;
-            let context = LayerContext { network: NETWORK, cascade: 0, group: 0, epoch: epoch.0 };
+            let context = LayerContext {
+                network: NETWORK,
+                cascade: self.get_id().0,
+                group: 0,
+                epoch: epoch.0,
+            };
             let seed = LayerSeed::from_bytes([3; 32]);
             let layer_keys = (0..layout.layer_count())
                 .map(|layer| seed.derive_secret(&context, layout, layer).get_public())

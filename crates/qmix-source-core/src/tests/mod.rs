@@ -2,6 +2,7 @@
 
 mod driver;
 mod group;
+mod open_set;
 mod scheduler;
 mod submission;
 mod tasks;

@@ -23,7 +23,10 @@ struct Page {
 
 impl Page {
     fn open(cover_mode: CoverMode) -> Self {
-        let mut driver = Driver::new(0, &[]);
+        Self::open_with(Driver::new(0, &[]), cover_mode)
+    }
+
+    fn open_with(mut driver: Driver<JobOutcome<()>>, cover_mode: CoverMode) -> Self {
         let mut core = SchedulerCore::new(driver.create_rng(), driver.source.clone(), cover_mode);
         core.handle_event(driver.now, SchedulerEvent::Start);
         Self { driver, core, packets: Vec::new() }
@@ -58,6 +61,13 @@ impl Page {
                 self.driver.add_task(task);
             }
         }
+    }
+
+    /// Returns the number of packets that each cascade saves in that time.
+    fn count_packets_for(&mut self, milliseconds: u64) -> Vec<usize> {
+        self.driver.iter_groups_mut().for_each(|group| group.included.clear());
+        self.run_for(milliseconds);
+        self.driver.iter_groups_mut().map(|group| group.included.len()).collect()
     }
 
     fn get_tip_state(&self) -> TipState {
@@ -138,4 +148,55 @@ fn page_skips_slots_while_its_link_answers_nothing() {
     assert_eq!(page.packets.len(), 3);
     let status = page.core.get_status(page.driver.now);
     assert_eq!(status.tracing_risk, Some(TracingRisk::SlowLink));
+}
+
+#[test]
+fn page_sends_to_each_of_up_to_four_open_cascades() {
+    let mut page = Page::open_with(Driver::with_reserves(0, 6, &[1, 4]), CoverMode::Directory);
+    for open_ids in [&[1, 4][..], &[0, 1, 3, 4], &[0, 3]] {
+        page.driver.set_open_set(open_ids, None);
+        page.run_for(4000);
+        for (id, count) in (0..).zip(page.count_packets_for(6250)) {
+            assert!(if open_ids.contains(&id) { (4..=6).contains(&count) } else { count == 0 });
+        }
+    }
+    page.driver.set_open_set(&[0, 1, 2, 3, 4], None);
+    page.add_tip(3000);
+    page.run_for(4000);
+    assert_eq!(page.get_tip_state(), TipState::Traceable(TracingRisk::SeveralCascades));
+    assert!((4..=6).contains(&page.count_packets_for(6250).iter().sum::<usize>()));
+}
+
+#[test]
+fn at_a_longer_interval_a_page_sends_one_packet_and_holds_a_tip_in_parts() {
+    let mut page = Page::open_with(Driver::with_reserves(0, 3, &[0, 1]), CoverMode::Directory);
+    page.driver.set_open_set(&[0, 1], Some(20_000));
+    page.add_tip(3000);
+    page.run_for(5000);
+    assert!((4..=6).contains(&page.count_packets_for(100_000).iter().sum::<usize>()));
+    assert!(!page.core.send_tip_now(page.driver.now, TIP_ID));
+
+    // Other pages keep the long interval until their next slots.
+    page.driver.set_open_set(&[0, 1], None);
+    page.run_for(44_000);
+    assert_eq!(page.get_tip_state(), TipState::Traceable(TracingRisk::LongInterval));
+    assert_eq!(page.core.get_status(page.driver.now).tips[0].progress.0, 0);
+    page.run_for(90_000);
+    assert_eq!(page.get_tip_state(), TipState::Saved);
+}
+
+#[test]
+fn tip_waits_for_its_slot_unless_its_user_sends_it_at_once() {
+    let mut page = Page::open_with(Driver::with_reserves(0, 3, &[0, 1]), CoverMode::Directory);
+    page.driver.set_open_set(&[0, 1], Some(120_000));
+    page.run_for(5000);
+    page.add_tip(10);
+    page.run_for(5000);
+    let slot_time = page.core.poll_timeout();
+    assert!(page.core.get_status(page.driver.now).next_tip_seconds > Some(90.0));
+    assert_eq!(page.get_tip_state(), TipState::Queued);
+    assert!(page.core.send_tip_now(page.driver.now, TIP_ID));
+    page.run_for(1);
+    page.run_for(1000);
+    assert_eq!((page.get_tip_state(), page.core.poll_timeout()), (TipState::Saved, slot_time));
 }

@@ -108,10 +108,10 @@ fn three_members_are_asked_if_none_sends_a_status() {
 }
 
 #[test]
-fn refusal_of_a_cascade_takes_two_rounds_of_connections() {
+fn refusal_of_a_cascade_takes_three_connections() {
     let mut driver = start_tip(0, &[Behavior::Overloaded; 7], MAILBOX);
     driver.finish_task().unwrap();
-    assert_eq!(list_connection_times(&driver)[..4], [0, 300, 300, 600]);
+    assert_eq!(list_connection_times(&driver)[..4], [0, 300, 600, 900]);
 }
 
 #[test]

@@ -121,7 +121,7 @@ impl Member {
         })
     }
 
-    /// Has the statuses of this member and of two others. A faulty one has a colluder among them.
+    /// Has the statuses of this member and of two others. A faulty one prefers its colluders.
     fn build_proof(
         &self,
         state: &super::State,
@@ -129,19 +129,27 @@ impl Member {
         nonce: StatusNonce,
     ) -> StatusProof {
         let tree = MerkleTree::new(vec![nonce.compute_leaf()]);
-        let others =
-            self.network.signers[0].iter().filter(|signer| signer.index != self.signer.index);
-        let behaviors = [behavior, behavior, state.default_behavior];
+        let mut others = Vec::from_iter(self.network.signers[0].iter().map(|signer| {
+            (
+                signer,
+                *state.assigned_behaviors.get(&signer.index).unwrap_or(&state.default_behavior),
+            )
+        }));
+        others.retain(|item| {
+            item.0.index != self.signer.index
+                && [behavior, state.default_behavior].contains(&item.1)
+        });
+        others.sort_by_key(|item| item.1 != behavior);
         let sign_status = |(signer, behavior): (&Signer, Behavior)| {
             let status = EntryStatus {
                 admission: get_admission(state, behavior, false).map_err(|refusal| refusal.reason),
                 directory_version: get_claimed_version(state, behavior),
-                open_set_sequence: 0,
+                open_set: None,
             };
             let signature = signer.sign(&StatusStatement { root: tree.root(), status: &status });
             (signer.index, SignedStatus { status, signature })
         };
-        let signers = std::iter::once(&self.signer).chain(others).zip(behaviors);
+        let signers = std::iter::once(&self.signer).zip([behavior]).chain(others).take(3);
         let signers =
             signers.filter(|item| !matches!(item.1, Behavior::Stall | Behavior::Disconnect));
         StatusProof { path: tree.get_proof(0), statuses: signers.map(sign_status).collect() }

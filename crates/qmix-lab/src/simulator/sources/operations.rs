@@ -107,7 +107,7 @@ pub fn build_status_proof(
     let sign_status = |(member, node): (MemberIndex, NodeIndex)| {
         let node = &world.nodes[node];
         let directory_version = node.directory_version;
-        let status = EntryStatus { admission: Ok(epoch), directory_version, open_set_sequence: 0 };
+        let status = EntryStatus { admission: Ok(epoch), directory_version, open_set: None };
         let statement = StatusStatement { root: tree.root(), status: &status };
         let signature = world.deployment.build_config(node).signer.sign(&statement);
         (member, SignedStatus { status, signature })

@@ -183,6 +183,8 @@ pub fn run_scenario(
         history.iter_mut().try_for_each(|writer| writer.write_event(&event))?;
     }
     history.map(HistoryWriter::finish).transpose()?;
-    let measurements = collect_measurements(scenario, records.iter());
+    let mut measurements = collect_measurements(scenario, records.iter());
+    measurements.source_connection_count =
+        load.sources.connection_count * u64::from(specification.scale.get());
     Ok(checker.finish(measurements))
 }

@@ -59,6 +59,8 @@ pub struct Sources {
     /// By arrival time and sequence number, with the index of the source.
     transmissions: BTreeMap<(Time, u64), (usize, Transmission)>,
     transmission_count: u64,
+    /// The TLS handshakes that the sources have started.
+    pub connection_count: u64,
     requests: Requests,
     responders: BTreeMap<RequestId, BodyResponder>,
     /// The handshakes that wait for a status round, with the index of their source.
@@ -81,6 +83,7 @@ impl Sources {
             results: BTreeMap::new(),
             transmissions: BTreeMap::new(),
             transmission_count: 0,
+            connection_count: 0,
             requests: Requests::default(),
             responders: BTreeMap::new(),
             handshakes: BTreeMap::new(),
@@ -184,7 +187,11 @@ impl Sources {
                     operation @ (Operation::Connect { .. }
                     | Operation::Handshake { .. }
                     | Operation::Request { .. }),
-                ) => self.transmit(world.now, index, Transmission::ToGateway(operation)),
+                ) => {
+                    self.connection_count +=
+                        u64::from(matches!(operation, Operation::Handshake { .. }));
+                    self.transmit(world.now, index, Transmission::ToGateway(operation))
+                }
                 Action::Start(_, operation) => {
                     let event = execute_locally(world, operation);
                     self.handle_event(world, index, event);
@@ -273,7 +280,7 @@ impl Sources {
                 .timing
                 .health_hedge_delay
                 .saturating_sub(4 * self.link_delay + STALL_MARGIN);
-            let time = world.now + delay * u32::from(index / self.member_count % 3 == 0);
+            let time = world.now + delay * u32::from((index / self.member_count).is_multiple_of(3));
             self.finish_handshake(time, (index, node), responder, list);
             return None;
         }

@@ -7,9 +7,10 @@ use crate::api::RefusalReason;
 use crate::committee::{Committee, Signer};
 use crate::context::MemberConfig;
 use crate::ids::{CascadeId, Epoch, GroupIndex};
+use crate::signed_status::OpenSetSummary;
 
 const ACCEPTING: EntryStatus =
-    EntryStatus { admission: Ok(Epoch(4)), directory_version: 1, open_set_sequence: 1 };
+    EntryStatus { admission: Ok(Epoch(4)), directory_version: 1, open_set: None };
 const OVERLOADED: EntryStatus =
     EntryStatus { admission: Err(RefusalReason::Overloaded), ..ACCEPTING };
 const NONCE: StatusNonce = StatusNonce([1; 16]);
@@ -125,7 +126,13 @@ fn two_fast_liars_neither_end_a_round_nor_reach_its_sources() {
         ([1, 2], OVERLOADED),
         ([1, 2], EntryStatus { admission: Ok(Epoch(3)), ..ACCEPTING }),
         ([1, 2], EntryStatus { directory_version: 2, ..ACCEPTING }),
-        ([1, 2], EntryStatus { open_set_sequence: 2, ..ACCEPTING }),
+        (
+            [1, 2],
+            EntryStatus {
+                open_set: Some(OpenSetSummary { cascades: vec![], page_interval_ms: None }),
+                ..ACCEPTING
+            },
+        ),
         ([2, 1], ACCEPTING),
     ];
     for (signers, lie) in lies {
@@ -140,13 +147,22 @@ fn two_fast_liars_neither_end_a_round_nor_reach_its_sources() {
 }
 
 #[test]
-fn refusals_and_newer_versions_reach_the_sources_once_a_quorum_has_replied() {
-    for status in [OVERLOADED, EntryStatus { directory_version: 2, ..ACCEPTING }] {
+fn newer_version_reaches_the_sources_once_a_quorum_has_replied() {
+    let (mut gateway, status) =
+        (Gateway::with_round(), EntryStatus { directory_version: 2, ..ACCEPTING });
+    gateway.reply(&[1, 2, 3], status.clone());
+    assert!(gateway.proofs.is_empty());
+    gateway.reply(&[4], status);
+    assert_eq!(gateway.list_signers(0, NONCE).unwrap(), [0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn refusals_end_a_round_only_if_three_members_can_no_longer_accept() {
+    for (status, expected) in [(ACCEPTING, &[0, 5, 6][..]), (OVERLOADED, &[0, 1, 2, 3, 4, 5])] {
         let mut gateway = Gateway::with_round();
-        gateway.reply(&[1, 2, 3], status.clone());
-        assert!(gateway.proofs.is_empty());
-        gateway.reply(&[4], status);
-        assert_eq!(gateway.list_signers(0, NONCE).unwrap(), [0, 1, 2, 3, 4]);
+        gateway.reply(&[1, 2, 3, 4], OVERLOADED);
+        gateway.reply(&[5, 6], status);
+        assert_eq!(gateway.list_signers(0, NONCE).unwrap(), expected);
     }
 }
 

@@ -1,0 +1,109 @@
+//! The cascades that take packets in a network with reserve cascades. A source learns them only from
+//! f+1 members' signatures on one of its nonces.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use qmix_protocol::directory::{CascadeState, Parameters};
+use qmix_protocol::signed_status::OpenSetSummary;
+use qmix_protocol::{CascadeId, Time};
+
+use crate::source::Session;
+use crate::{SourceCore, lock_value};
+
+/// The latest set that f+1 members of one entry group have signed.
+pub(crate) struct ConfirmedOpenSet {
+    pub set: OpenSetSummary,
+    /// The start of the health check that has brought it.
+    pub time: Time,
+}
+
+impl SourceCore {
+    /// Returns `None` before the first confirmation, and without reserve cascades.
+    pub(crate) fn get_open_set(&self) -> Option<OpenSetSummary> {
+        self.get_open_set_since(Time::default())
+    }
+
+    /// Returns the interval that the network has set because of its load.
+    pub(crate) fn get_page_interval(&self) -> Option<Duration> {
+        let milliseconds = self.get_open_set()?.page_interval_ms?;
+        Some(Duration::from_millis(milliseconds.min(Parameters::MAX_PAGE_INTERVAL_MS).into()))
+    }
+
+    fn get_open_set_since(&self, min_time: Time) -> Option<OpenSetSummary> {
+        let has_reserve = self.get_directory().has_reserve_cascade();
+        let confirmed = lock_value(&self.open_set);
+        confirmed
+            .as_ref()
+            .filter(|item| has_reserve && item.time >= min_time)
+            .map(|item| item.set.clone())
+    }
+
+    pub(crate) fn record_open_set(&self, confirmed: ConfirmedOpenSet) {
+        let known = &mut *lock_value(&self.open_set);
+        if known.as_ref().is_none_or(|known| known.time <= confirmed.time) {
+            *known = Some(confirmed);
+        }
+    }
+
+    /// Returns whether the network may still open a cascade.
+    pub(crate) fn has_closed_reserve(&self) -> bool {
+        let (directory, open_set) = (self.get_directory(), self.get_open_set());
+        let is_open = |id| open_set.as_ref().is_some_and(|set| set.cascades.contains(&id));
+        (directory.cascades.iter())
+            .any(|item| item.state == CascadeState::Reserve && !is_open(item.id))
+    }
+}
+
+/// The order in which a source checks cascades, such that the first to accept is uniformly random among
+/// those of the confirmed set.
+pub(crate) struct CascadeDraw<'a> {
+    session: &'a Session,
+    start_time: Time,
+    pub ids: VecDeque<CascadeId>,
+    /// The cascades among which the first of `ids` was drawn.
+    candidates: BTreeSet<CascadeId>,
+    refusing_ids: BTreeSet<CascadeId>,
+    is_confirmed: bool,
+}
+
+impl<'a> CascadeDraw<'a> {
+    /// The cascades of an earlier open set precede the other `ids`.
+    pub fn new(session: &'a Session, mut ids: Vec<CascadeId>) -> Self {
+        session.shuffle(&mut ids);
+        let mut candidates = BTreeSet::from_iter(ids.iter().copied());
+        if let Some(set) = session.get_open_set() {
+            candidates.retain(|id| set.cascades.contains(id));
+            ids.sort_by_key(|id| !candidates.contains(id));
+        }
+        let (start_time, refusing_ids) = (session.io.get_time(), BTreeSet::new());
+        Self { session, start_time, ids: ids.into(), candidates, refusing_ids, is_confirmed: false }
+    }
+
+    /// Continues with the other cascades of the confirmed set, if there is one.
+    pub fn handle_refusal(&mut self, id: CascadeId) {
+        self.refusing_ids.insert(id);
+        if let Some(set) = self.session.get_open_set_since(self.start_time) {
+            self.draw_from(set);
+        }
+    }
+
+    /// Returns whether the source stays with the cascade `id`, which accepts. It draws again, once, if
+    /// the set has a cascade that had no chance in the first draw.
+    pub fn handle_acceptance(&mut self, id: CascadeId) -> bool {
+        let set = self.session.get_open_set_since(self.start_time).filter(|_| !self.is_confirmed);
+        let Some(set) =
+            set.filter(|set| set.cascades.iter().any(|id| !self.candidates.contains(id)))
+        else {
+            return true;
+        };
+        self.draw_from(set);
+        self.ids.front().is_none_or(|&first_id| first_id == id)
+    }
+
+    fn draw_from(&mut self, OpenSetSummary { cascades: mut ids, .. }: OpenSetSummary) {
+        ids.retain(|id| !self.refusing_ids.contains(id));
+        self.session.shuffle(&mut ids);
+        (self.ids, self.is_confirmed) = (ids.into(), true);
+    }
+}
