@@ -1,6 +1,6 @@
 //! The HTTPS server. It never logs or stores a client's address.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -119,6 +119,15 @@ pub struct Server {
 
 impl Server {
     pub async fn serve_clients(self, listener: TcpListener) {
+        self.serve_with_quotas(listener, |_| 0).await;
+    }
+
+    /// `get_quota` returns how many connections of an address are the last to close at the cap.
+    pub async fn serve_with_quotas(
+        self,
+        listener: TcpListener,
+        get_quota: impl Fn(IpAddr) -> usize,
+    ) {
         // Accepted sockets inherit the option.
         #[cfg(target_os = "linux")]
         if let Err(error) =
@@ -146,7 +155,7 @@ impl Server {
         let serve = |stream, address, lock| {
             server.clone().serve_connection(stream, address, lock, budgets.clone())
         };
-        accept_connections(listener, max_connection_count, serve).await;
+        accept_connections(listener, max_connection_count, get_quota, serve).await;
     }
 
     async fn serve_connection(

@@ -1,7 +1,7 @@
 //! Listening sockets with a cap on concurrent connections.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use socket2::Type;
@@ -43,6 +43,7 @@ impl EvictionLock {
 pub async fn accept_connections<F: Future<Output = ()> + Send + 'static>(
     listener: TcpListener,
     max_connection_count: usize,
+    get_quota: impl Fn(IpAddr) -> usize,
     serve: impl Fn(TcpStream, SocketAddr, EvictionLock) -> F,
 ) {
     let mut tasks = JoinSet::new();
@@ -67,7 +68,7 @@ pub async fn accept_connections<F: Future<Output = ()> + Send + 'static>(
                     let lock = EvictionLock::default();
                     // Boxing keeps the large future from being copied into the task.
                     let connection = Box::pin(serve(stream, address, lock.clone()));
-                    connections.insert_item(address.ip(), |key| {
+                    connections.insert_item(address.ip(), get_quota(address.ip()), |key| {
                         let task = tasks.spawn(async move {
                             connection.await;
                             key

@@ -24,6 +24,7 @@ use crate::https::handshake::PublicAcceptor;
 use crate::https::server::{Server, ServerLimits};
 use crate::https::spool::ResponseSpool;
 use crate::identity_file::read_identity_file;
+use crate::net::eviction::compute_bridge_quota;
 use crate::net::listener::bind_listener;
 use crate::net::tls::TlsIdentity;
 use crate::process::{raise_file_limit, wait_for_shutdown};
@@ -133,7 +134,14 @@ impl Relay {
         let acceptor = PublicAcceptor::new(&services.tls, move |address, query| {
             check_health(&gateway, address, query)
         });
-        scope.spawn_task(build_server(acceptor, router).serve_clients(public_listener));
+        let directory = handle.directory.clone();
+        let get_quota = move |address| {
+            let bridges = &directory.borrow().bridge_addresses;
+            compute_bridge_quota(bridges, limits.max_connection_count, address)
+        };
+        scope.spawn_task(
+            build_server(acceptor, router).serve_with_quotas(public_listener, get_quota),
+        );
         scope.spawn_task(gossip.run_exchanges());
         let find_transport = move |cascade| Some(handle.get_member(cascade)?.transport.clone());
         scope.spawn_task(serve_peers(scope.clone(), relay.peer_port.clone(), find_transport));

@@ -56,7 +56,7 @@ pub async fn serve_peers(
             accept_peer(connecting.await.ok()?, find_transport).await
         });
         let task = scope.spawn_task(async { _ = handshake.await });
-        handshakes.insert_item(address, |_| AbortOnDropHandle::new(task));
+        handshakes.insert_item(address, 0, |_| AbortOnDropHandle::new(task));
     }
 }
 

@@ -74,14 +74,19 @@ pub struct Forwarder {
 impl Forwarder {
     /// Never returns.
     pub async fn serve_clients(self: Arc<Self>, listener: TcpListener) {
-        accept_connections(listener, self.limits.max_connection_count, |stream, _, _| {
-            let forwarder = self.clone();
-            // An error concerns one client, so it is not logged.
-            async move {
-                let lifetime = forwarder.limits.max_lifetime;
-                drop(timeout(lifetime, forwarder.serve_connection(stream)).await);
-            }
-        })
+        accept_connections(
+            listener,
+            self.limits.max_connection_count,
+            |_| 0,
+            |stream, _, _| {
+                let forwarder = self.clone();
+                // An error concerns one client, so it is not logged.
+                async move {
+                    let lifetime = forwarder.limits.max_lifetime;
+                    drop(timeout(lifetime, forwarder.serve_connection(stream)).await);
+                }
+            },
+        )
         .await;
     }
 
