@@ -8,3 +8,77 @@ machine, or the load generator? One machine can run neither the 147 relays at th
 
 The smallest cluster that answers this has a machine for each relay, and twice the cores that the clients need. A first,
 short run overrides the rate, so that its table can choose the work on the default rate.
+
+## Method
+
+`scenarios/scale/peak.toml` on 147 virtual machines of six cores, one relay each, capped at 1 Gbit/s. 40 machines of eight
+cores ran the sources, and 16 the newsrooms. Round trips were 100 to 600 ms at packet level, and the MTU was 60,000. Each
+machine's traffic passes a tunnel on its own cores. Each result is one run.
+
+## Before direct joins and the controller (3ade19e5)
+
+This run lasted 150 s, with `admission_rate` 3,150 and epochs of 90 s. It ended before the partition, the rollback and the full disk.
+
+**It failed: 80.8% of 2,802,309 tips were saved, and 221,185 took over 30 s from their receipt.** None was lost, repeated or altered.
+
+| Cascade | Faults from 30 s on | Tips/s saved, from 30 to 150 s, in steps of 10 s | Slowest from the receipt | Slowest stage |
+|---|---|---|---|---|
+| 0 | `flood`, `stall` | 0 to 1,520 | 45 s | Entry, 22 s |
+| 1 | `stall` | 0 to 3,220 | 48 s | Exit, 23 s |
+| 2 | `silent` | 0 to 2,210 | 46 s | Entry, 23 s |
+| 3 | `tamper`, `withhold`, `corrupt_mailbox` | 1,970 to 3,360 | 32 s | Entry, 13 s |
+| 4 | `equivocate`, `replay`, `false_timeout` | 2,070 to 3,290 | 21 s | Entry, 8 s |
+| 5 | `slow_leader`, `censor` | 3,110 to 4,310 | 21 s | Entry, 6 s |
+| 6 | `kill`, `pause`, `wipe` | 2,290 to 3,630 | 26 s | Entry, 13 s |
+
+| Seconds of a tip | Half | 90% | 99% | Last | Limit |
+|---|---|---|---|---|---|
+| from submission to receipt | 3.2 | 5.3 | 9.7 | 30.2 | 1.7 |
+| from receipt to inbox | 16.4 | 25.2 | 44.3 | 48.4 | 6.7 |
+| in all | 19.9 | 29.7 | 48.0 | 60.5 | 8.4 |
+
+| Seconds from a batch's first report until an honest member had | Half | 90% | 99% | Last | Limit |
+|---|---|---|---|---|---|
+| entry decision | 1.2 | 2.7 | 6.7 | 31.2 | 0.9 |
+| entry layers | 5.1 | 9.6 | 19.7 | 36.3 | 2.2 |
+| entry certificate | 5.8 | 13.2 | 106.9 | 139.2 | 2.4 |
+| middle decision | 7.4 | 12.9 | 26.6 | 35.3 | 3.2 |
+| middle layers | 9.0 | 14.9 | 28.3 | 33.2 | 3.5 |
+| middle certificate | 9.5 | 17.5 | 35.6 | 51.3 | 3.7 |
+| exit decision | 11.3 | 19.2 | 39.4 | 42.5 | 4.3 |
+| exit layers | 12.8 | 21.7 | 37.1 | 42.7 | 4.4 |
+| exit certificate | 13.9 | 24.4 | 43.2 | 51.1 | 4.6 |
+
+The limits are for the median, with instant machines and unlimited bandwidth. That of a batch is the link delay on its measured critical path. A receipt takes 4 delays, whose mean is 173 ms, and a tip waits for half of the batch interval of 3.5 s. A source adds 6 such delays, and a newsroom 2.
+
+| Share of a relay machine (147 in all) | Mean | 90th percentile | Highest |
+|---|---|---|---|
+| Relays computing | 18% | 31% | 36% |
+| Other work | 12% | 21% | 25% |
+| Taken by the host | 14% | 31% | 59% |
+| Waiting for the disk | 0% | 1% | 1% |
+| Idle | 55% | 81% | 91% |
+| Sending, of its relays' bandwidth | 28% | 43% | 57% |
+
+| Critical path of 159 of 323 batches, mean s | Total | Link delay | Waiting for the link | Computing | Waiting for a core | Disk | Timers | Unexplained |
+|---|---|---|---|---|---|---|---|---|
+| entry | 5.17 | 1.75 | 1.24 | 0.20 | 1.51 | 0.02 | 0.27 | 0.19 |
+| middle | 3.72 | 1.25 | 1.14 | 0.18 | 0.63 | 0.00 | 0.03 | 0.49 |
+| exit | 6.85 | 1.54 | 1.42 | 0.24 | 0.72 | 0.07 | 0.03 | 2.83 |
+| all | 15.75 | 4.54 | 3.80 | 0.62 | 2.87 | 0.09 | 0.33 | 3.50 |
+| all, in the slowest tenth of the batches | 33.45 | 3.86 | 6.03 | 0.53 | 5.29 | 0.08 | 0.66 | 17.01 |
+| all, in the slowest: batch 10 of cascade 1 | 44.48 | 1.02 | 1.69 | 0.10 | 1.32 | 0.00 | 0.02 | 40.33 |
+
+The slowest member was relay-3-0-3, on machine 129. It held each batch for 3.57 s, and the median member for 0.33 s: 1.08 s for its links, 0.11 s computing, 2.37 s for a core and 0.01 s for its disk. Its host took 36% of the machine's processor time.
+
+**A client machine was starved, so the tips' times may not be the network's** (13 findings): machine 159: steal_percent reached 58, from 10 s on; machine 160: steal_percent reached 54, from 10 s on; machine 167: steal_percent reached 53, from 30 s on; machine 172: steal_percent reached 58, from 10 s on; machine 180: steal_percent reached 57, from 110 s on.
+
+**What the table chose.**
+
+- The fault's kind did not decide: `silent` alone passes at 3,500 tips/s on a cascade without a starved machine. Hosts took up
+  to 59% of a relay machine's time, and once two members fail, every honest one is on the path. The slowest tenth of the batches
+  waited 5.3 s for a core, and the entry was the slowest stage in six cascades. So relay CPU time, and above all the sources' 6.4
+  connections per tip, matter more at this size than they did with one cascade.
+- Admission was slow in both directions. Cascades 0 to 2 admitted tips for 15 to 25 s after a stage had slowed, then refused all for 20 to 30 s, and
+  then stayed far below their capacity: cascade 0 saved 1,350 tips/s at a latency of 20 s.
+- The trace recorded only every second batch. The 17 s without an explanation are probably waits behind the other batches.
