@@ -3,8 +3,9 @@
 //! Formats 1 and 2 lack the extension. They are read, but no longer written. Format 4 appends the
 //! ended cascades, and is written only if there are any, since release 0.3 cannot read it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::net::IpAddr;
 use std::num::NonZeroU32;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -21,6 +22,7 @@ pub(super) const FORMAT_VERSION: u8 = 4;
 /// The bit of a seal version that holds `is_closed_by_replacement`. Release 0.2 reads it as a higher
 /// seal version of a closed key, which has no effect.
 const REPLACEMENT_FLAG: u8 = 0x80;
+const BRIDGE_NAME_PREFIX: &str = "bridge.";
 const RESUMED_REPLIES_NAME: &str = "resumed_replies";
 /// The named value that turns a standby cascade into a reserve cascade.
 const RESERVE_NAME: &str = "reserve";
@@ -83,12 +85,14 @@ impl Directory {
             reply_cascades,
             resumed_reply_cascade,
             ended_cascades,
+            bridge_addresses,
         } = self;
         let collect_values =
             |cascade| NamedValues(collect_stored_values(cascade, removed_cascades));
         let mut named_parameters = Vec::from_iter(cascades.iter().map(collect_values));
         if let Some(values) = named_parameters.first_mut() {
             values.0.extend(resumed_reply_cascade.map(|id| (RESUMED_REPLIES_NAME.into(), id.0)));
+            values.0.extend(bridge_addresses.iter().map(|address| (format_bridge_name(address), 1)));
         }
         let extension = Extension {
             named_parameters,
@@ -122,6 +126,7 @@ impl Directory {
         let resumed_reply_cascade = (named_parameters.first_mut())
             .and_then(|values| values.0.remove(RESUMED_REPLIES_NAME))
             .map(CascadeId);
+        let bridge_addresses = named_parameters.first_mut().map(take_bridges).unwrap_or_default();
         let mut directory = Self {
             network,
             version,
@@ -133,6 +138,7 @@ impl Directory {
             reply_cascades,
             resumed_reply_cascade,
             ended_cascades,
+            bridge_addresses,
         };
         for (index, cascade) in directory.cascades.iter_mut().enumerate() {
             take_stored_values(
@@ -188,6 +194,17 @@ const LATER_LAYER_ORDER_NAME: &str = "later_layer_order";
 /// Members are numbered through all groups, entry group first.
 fn format_bandwidth_name(member_index: usize) -> String {
     format!("bandwidth_mbit.{member_index}")
+}
+
+fn format_bridge_name(address: &IpAddr) -> String {
+    format!("{BRIDGE_NAME_PREFIX}{address}")
+}
+
+fn take_bridges(values: &mut NamedValues) -> BTreeSet<IpAddr> {
+    let parse_name = |name: &String| name.strip_prefix(BRIDGE_NAME_PREFIX)?.parse().ok();
+    let mut addresses = BTreeSet::from_iter(values.0.keys().filter_map(parse_name));
+    addresses.retain(|address| values.0.remove(&format_bridge_name(address)).is_some());
+    addresses
 }
 
 fn format_undrained_name(removed: &RemovedCascade) -> String {

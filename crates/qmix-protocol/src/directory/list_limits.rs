@@ -13,6 +13,8 @@ pub const MAX_CASCADE_COUNT: usize = 1024;
 pub(super) const MAX_GROUP_COUNT: usize = 8;
 /// Also bounds the signature checks that an unsigned file can cause.
 pub(super) const MAX_SUCCESSION_COUNT: usize = 100;
+/// Bridges are stored among the named values of one cascade.
+pub(super) const MAX_BRIDGE_COUNT: usize = 32;
 const MAX_NAMED_VALUE_COUNT: usize = 128;
 
 /// The named parameters of one cascade, and the bandwidths of its members.

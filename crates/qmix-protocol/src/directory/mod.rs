@@ -11,6 +11,8 @@ mod replies;
 mod signed;
 mod validation;
 
+use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
@@ -50,6 +52,9 @@ pub struct Directory {
     pub resumed_reply_cascade: Option<CascadeId>,
     /// The cascades whose buckets no relay serves any more.
     pub ended_cascades: Vec<EndedCascade>,
+    /// The addresses from which bridges connect to relays, which give each a quota of connections.
+    /// Encoded among the named values of the first cascade.
+    pub bridge_addresses: BTreeSet<IpAddr>,
 }
 
 /// Only `state`, `admission_rate` with its override, the page intervals and the members' addresses and

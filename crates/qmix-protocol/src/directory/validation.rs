@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use qmix_crypto::{LayerLayout, PublicIdentity};
 use rayon::prelude::*;
 
-use super::list_limits::{MAX_CASCADE_COUNT, MAX_GROUP_COUNT, MAX_SUCCESSION_COUNT};
+use super::list_limits::{MAX_BRIDGE_COUNT, MAX_CASCADE_COUNT, MAX_GROUP_COUNT, MAX_SUCCESSION_COUNT};
 use super::{
     AuthoritySet, Cascade, Directory, DirectoryError, Mailbox, MailboxState, Parameters,
     RelayDescriptor, ReplyCascade,
@@ -156,7 +156,14 @@ impl Directory {
             .and_then(|()| self.validate_removed_cascades())
             .and_then(|()| self.validate_reply_cascades())
             .and_then(|()| self.validate_mailboxes())
+            .and_then(|()| self.validate_bridges())
             .map_err(DirectoryError::Invalid)
+    }
+
+    fn validate_bridges(&self) -> Result<(), String> {
+        let count = self.bridge_addresses.len();
+        require!(count <= MAX_BRIDGE_COUNT, "{count} bridges exceed the limit of {MAX_BRIDGE_COUNT}");
+        Ok(())
     }
 
     pub(super) fn validate_authority_sets(&self) -> Result<(), DirectoryError> {

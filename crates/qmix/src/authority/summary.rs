@@ -23,6 +23,7 @@ pub fn describe_directory(directory: &Directory) -> Vec<String> {
                 .map(|item| format!("no relay serves {}", describe_ended_cascade(item))),
         )
         .chain(describe_reply_cascades(directory))
+        .chain(directory.bridge_addresses.iter().map(|address| format!("bridge {address}")))
         .chain(directory.mailboxes.iter().map(describe_mailbox))
         .collect()
 }
@@ -40,6 +41,9 @@ pub fn list_changes(published: Option<&Directory>, draft: &Directory) -> Vec<Str
     if draft.reply_cascades != published.reply_cascades {
         lines.push(describe_reply_cascades(draft).unwrap_or("no cascade carries replies".into()));
     }
+    let (old, new) = (&published.bridge_addresses, &draft.bridge_addresses);
+    lines.extend(new.difference(old).map(|address| format!("add bridge {address}")));
+    lines.extend(old.difference(new).map(|address| format!("remove bridge {address}")));
     lines.extend(list_mailbox_changes(published, draft));
     lines
 }

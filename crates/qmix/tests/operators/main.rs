@@ -4,6 +4,7 @@ mod archive;
 mod authority;
 mod authority_restore;
 mod bandwidth;
+mod bridges;
 mod buckets;
 mod fixture;
 mod key_retirement;
