@@ -2,8 +2,8 @@
 
 use std::fmt::{self, Formatter};
 
+use super::table::{CascadeRow, Phase, SlowestMember, TimeTable};
 use super::table::{NEWSROOM_DELAY_COUNT, RECEIPT_DELAY_COUNT, SOURCE_DELAY_COUNT};
-use super::table::{Phase, SlowestMember, TimeTable};
 use super::trace::Category;
 use crate::report::Percentiles;
 
@@ -65,6 +65,24 @@ impl TimeTable {
         }
         writeln!(formatter)
     }
+
+    fn write_cascades(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let member_columns = ["Slowest member", "Its seconds per batch", "Of those, for a core"];
+        let columns = [&["Critical path of cascade", "Half", "Last"], &member_columns[..]].concat();
+        write_header(formatter, &[&columns[..], &["Taken by its host"]].concat())?;
+        for CascadeRow { cascade, path_seconds, slowest_member } in &self.cascades {
+            let member = slowest_member.as_ref().map_or("| | |".into(), |member| {
+                let (total, core_wait) =
+                    (member.seconds.compute_total(), member.seconds[Category::CoreWait]);
+                let steal =
+                    member.steal_percent.map_or(String::new(), |value| format!("{value:.0}%"));
+                format!("{} | {total:.2} | {core_wait:.2} | {steal}", member.relay)
+            });
+            let Percentiles { p50, max, .. } = path_seconds;
+            writeln!(formatter, "| {cascade} | {p50:.1} | {max:.1} | {member} |")?;
+        }
+        writeln!(formatter)
+    }
 }
 
 impl fmt::Display for SlowestMember {
@@ -95,6 +113,9 @@ impl fmt::Display for TimeTable {
         self.write_limits(formatter)?;
         self.write_machine_shares(formatter)?;
         self.write_critical_path(formatter)?;
+        if self.cascades.len() > 1 {
+            self.write_cascades(formatter)?;
+        }
         if let Some(member) = &self.slowest_member {
             writeln!(formatter, "{member}\n")?;
         }

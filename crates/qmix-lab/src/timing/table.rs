@@ -40,6 +40,7 @@ pub struct TimeTable {
     /// in each group, in all, in the slowest tenth of the batches, and the slowest batch.
     pub critical_path: Vec<PathRow>,
     pub slowest_member: Option<SlowestMember>,
+    pub cascades: Vec<CascadeRow>,
     /// The report's `generator_overloads`.
     pub starved_client_machines: Vec<String>,
 }
@@ -72,6 +73,14 @@ pub struct SlowestMember {
     pub seconds: Breakdown,
     /// The median of that total over all members.
     pub median_member_seconds: f64,
+}
+
+/// The critical paths of one cascade.
+#[derive(Clone, Debug, Serialize)]
+pub struct CascadeRow {
+    pub cascade: u32,
+    pub path_seconds: Percentiles,
+    pub slowest_member: Option<SlowestMember>,
 }
 
 /// A cascade and a batch's number.
@@ -236,6 +245,7 @@ impl TimeTable {
             traced_batch_count: paths.get(&last_phase).map_or(0, Vec::len),
             critical_path: Vec::new(),
             slowest_member: None,
+            cascades: Vec::new(),
             starved_client_machines: report.measurements.generator_overloads.clone(),
         };
         table.add_tip_phases(report, compute_limit(paths.get(&last_phase)));
@@ -251,13 +261,25 @@ impl TimeTable {
         }
         let totals = members.values().map(|seconds| seconds.compute_total() as f32);
         let median_member_seconds = compute_median(totals.collect());
-        let slowest =
-            members.into_iter().max_by(|a, b| a.1.compute_total().total_cmp(&b.1.compute_total()));
-        table.slowest_member = slowest.and_then(|(relay, seconds)| {
+        let find_slowest_member = |cascade: Option<u32>| {
+            let (&relay, &seconds) = (members.iter())
+                .filter(|(relay, _)| cascade.is_none_or(|cascade| relay.cascade == cascade))
+                .max_by(|a, b| a.1.compute_total().total_cmp(&b.1.compute_total()))?;
             let machine = *histories[0].header.relay_machines.get(&relay)?;
             let steal_percent = machines.get(&machine).map(|item| item.compute_steal_percent());
             Some(SlowestMember { relay, machine, steal_percent, seconds, median_member_seconds })
-        });
+        };
+        table.slowest_member = find_slowest_member(None);
+        let mut lengths = BTreeMap::<_, Vec<_>>::new();
+        for path in &paths {
+            let seconds = sum_segments(&path.segments).compute_total() as f32;
+            lengths.entry(path.key.0).or_default().push(seconds);
+        }
+        table.cascades.extend(lengths.into_iter().map(|(cascade, mut lengths)| CascadeRow {
+            cascade,
+            path_seconds: Percentiles::compute(&mut lengths),
+            slowest_member: find_slowest_member(Some(cascade)),
+        }));
         table
     }
 

@@ -10,7 +10,7 @@ use strum::{EnumCount, VariantArray};
 use crate::scenario::Scenario;
 
 /// Bound on the encoded traces of all relays of a run, before compression.
-const MAX_RUN_TRACE_BYTES: f64 = (32 << 20) as f64;
+const MAX_RUN_TRACE_BYTES: f64 = (256 << 20) as f64;
 /// The trace of one relay takes about this much while it records every batch.
 const TRACE_BYTES_PER_SECOND: f64 = 1500.0;
 /// A relay may use its budget for this time in advance.

@@ -92,7 +92,9 @@ impl Directory {
         let mut named_parameters = Vec::from_iter(cascades.iter().map(collect_values));
         if let Some(values) = named_parameters.first_mut() {
             values.0.extend(resumed_reply_cascade.map(|id| (RESUMED_REPLIES_NAME.into(), id.0)));
-            values.0.extend(bridge_addresses.iter().map(|address| (format_bridge_name(address), 1)));
+            values
+                .0
+                .extend(bridge_addresses.iter().map(|address| (format_bridge_name(address), 1)));
         }
         let extension = Extension {
             named_parameters,

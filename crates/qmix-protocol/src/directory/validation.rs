@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use qmix_crypto::{LayerLayout, PublicIdentity};
 use rayon::prelude::*;
 
-use super::list_limits::{MAX_BRIDGE_COUNT, MAX_CASCADE_COUNT, MAX_GROUP_COUNT, MAX_SUCCESSION_COUNT};
+use super::list_limits::{
+    MAX_BRIDGE_COUNT, MAX_CASCADE_COUNT, MAX_GROUP_COUNT, MAX_SUCCESSION_COUNT,
+};
 use super::{
     AuthoritySet, Cascade, Directory, DirectoryError, Mailbox, MailboxState, Parameters,
     RelayDescriptor, ReplyCascade,
@@ -162,7 +164,10 @@ impl Directory {
 
     fn validate_bridges(&self) -> Result<(), String> {
         let count = self.bridge_addresses.len();
-        require!(count <= MAX_BRIDGE_COUNT, "{count} bridges exceed the limit of {MAX_BRIDGE_COUNT}");
+        require!(
+            count <= MAX_BRIDGE_COUNT,
+            "{count} bridges exceed the limit of {MAX_BRIDGE_COUNT}"
+        );
         Ok(())
     }
 
