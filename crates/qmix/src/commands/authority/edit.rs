@@ -8,6 +8,7 @@ use qmix_protocol::CascadeId;
 use qmix_protocol::directory::{Cascade, CascadeState, Parameters};
 use rayon::prelude::*;
 
+use super::bridge::BridgeCommand;
 use super::keys::KeysCommand;
 use super::mailbox::{BucketArguments, MailboxCommand};
 use crate::authority::{self, DescriptorFile, Draft, Workspace, find_cascade, read_descriptor};
@@ -40,6 +41,9 @@ pub enum Command {
     /// Change the authority keys or the threshold in the draft
     #[command(subcommand)]
     Keys(KeysCommand),
+    /// Add or remove the address of a bridge in the draft
+    #[command(subcommand)]
+    Bridge(BridgeCommand),
 }
 
 #[derive(Debug, clap::Args)]
@@ -145,6 +149,7 @@ impl Command {
             Self::Mailbox(command) => {
                 advice.extend(command.apply(workspace, &mut draft.directory).await?)
             }
+            Self::Bridge(command) => command.apply(&mut draft.directory)?,
             Self::Keys(command) => command.apply(workspace, &mut draft.directory)?,
             Self::Cascade(command) => advice.extend(command.apply(workspace, &mut draft).await?),
             Self::Member(command) => advice.extend(command.apply(&mut draft)?),

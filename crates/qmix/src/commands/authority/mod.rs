@@ -1,5 +1,6 @@
 //! `qmix authority`.
 
+mod bridge;
 mod edit;
 mod embed;
 mod keys;
