@@ -120,15 +120,6 @@ impl Committee {
         joiners?.iter().next()
     }
 
-    /// Returns the 2f holders that push their shards of `step` to its joiner. The remaining holder
-    /// has joined one step earlier and gets the result last, so it pushes only its header. Consecutive
-    /// joins thus wait for each other's headers, and not for each other's data. No holder of the
-    /// first layer has joined, so there the remaining one is the holder that leaves.
-    pub fn get_shard_senders(&self, step: usize) -> MemberSet {
-        let adjacent_layer = if step == 1 { 1 } else { step - 2 };
-        self.get_holders(step - 1).intersection(self.get_holders(adjacent_layer))
-    }
-
     /// Iterates over the steps at which `member` is the joiner.
     pub fn iter_joins(&self, member: MemberIndex) -> impl Iterator<Item = usize> {
         (1..self.layout.layer_count()).filter(move |&step| self.get_joiner(step) == Some(member))

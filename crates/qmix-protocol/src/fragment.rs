@@ -2,7 +2,8 @@
 //!
 //! It is a Reed-Solomon code over GF(2^16). The shard of member i is a polynomial of degree k-1 at
 //! point i, and those of the first k members are the chunk itself. So one interpolation both encodes
-//! and decodes, and computes only the shards that are needed.
+//! and decodes, and computes only the shards that are needed. In a direct join, one member's shard is
+//! the whole chunk.
 
 use bytes::Bytes;
 use qmix_crypto::{Chunk, LayerLayout};
@@ -11,6 +12,7 @@ use reed_solomon_simd::engine::{DefaultEngine, Engine, GF_MODULUS, GfElement, ta
 
 use crate::blob::Blob;
 use crate::ids::{MemberIndex, MemberSet};
+use crate::join::Join;
 use crate::message::transfer::{ChunkSummary, Header, ObjectId, Part};
 
 /// The block size of the Reed-Solomon library.
@@ -28,25 +30,34 @@ type Point<'a> = (usize, &'a [u8]);
 pub struct ErasureCode {
     /// The number k of shards that give a chunk.
     pub required_shard_count: usize,
+    /// The member whose shard is the chunk itself. It is not one of those k.
+    pub direct_sender: Option<MemberIndex>,
 }
 
 impl ErasureCode {
     /// Returns the code of every object but a step. f+1 honest members have such an object.
     pub fn new(layout: LayerLayout) -> Self {
-        Self { required_shard_count: layout.fault_count() + 1 }
+        Self { required_shard_count: layout.fault_count() + 1, direct_sender: None }
     }
 
-    /// Returns the code of the steps, whose shards only 2f holders push. See
-    /// [`crate::committee::Committee::get_shard_senders`].
-    pub fn for_steps(layout: LayerLayout) -> Self {
-        Self { required_shard_count: layout.fault_count() }
+    /// Returns the code of the packets after `step` layers.
+    pub fn for_step(layout: LayerLayout, step: usize) -> Self {
+        Join::new(layout, step).map_or(Self::new(layout), |join| Self {
+            required_shard_count: join.required_shard_count,
+            direct_sender: join.direct_sender,
+        })
     }
 
     pub fn for_object(layout: LayerLayout, object: ObjectId) -> Self {
         match object {
-            ObjectId::Batch(_, Part::Step { .. }) => Self::for_steps(layout),
+            ObjectId::Batch(_, Part::Step { step, .. }) => Self::for_step(layout, step.into()),
             _ => Self::new(layout),
         }
+    }
+
+    /// Returns how many shards of the length of `sender`'s give a chunk.
+    pub fn get_required_count(self, sender: MemberIndex) -> usize {
+        if self.direct_sender == Some(sender) { 1 } else { self.required_shard_count }
     }
 }
 
@@ -128,6 +139,9 @@ fn write_difference(left: &[u8], right: &[u8], output: &mut [u8]) {
 }
 
 fn encode_shard(code: ErasureCode, chunk: &[u8], sender: MemberIndex) -> Bytes {
+    if code.direct_sender == Some(sender) {
+        return Bytes::copy_from_slice(chunk);
+    }
     let shard_length = get_shard_length(code, chunk.len());
     let parts = chunk.chunks(shard_length).chain(std::iter::repeat(&[][..]));
     let points: Vec<_> = (0..code.required_shard_count).zip(parts).collect();
@@ -150,8 +164,8 @@ fn combine_shards<'a>(
     Chunk::new(bytes.into())
 }
 
-/// Returns the chunk of `summary` if k of `shards` are right, with the senders of those that were
-/// found to be wrong. The senders must be distinct members.
+/// Returns the chunk of `summary` if the direct sender's or k of `shards` are right, with the senders of
+/// those that were found to be wrong. The senders must be distinct members.
 pub fn decode_chunk(
     code: ErasureCode,
     summary: ChunkSummary,
@@ -159,9 +173,16 @@ pub fn decode_chunk(
 ) -> Option<(Chunk, MemberSet)> {
     let chunk_length = summary.length as usize;
     let shard_length = get_shard_length(code, chunk_length);
-    let usable = shards.iter().filter(|(_, shard)| shard.len() == shard_length);
-    let senders: MemberSet = usable.map(|(sender, _)| *sender).collect();
     let mut suspects = MemberSet::EMPTY;
+    if let Some((sender, shard)) = shards.iter().find(|item| Some(item.0) == code.direct_sender) {
+        let chunk = Chunk::new(shard.clone());
+        if ChunkSummary::from(&chunk) == summary {
+            return Some((chunk, suspects));
+        }
+        suspects.insert(*sender);
+    }
+    let usable = shards.iter().filter(|(_, shard)| shard.len() == shard_length);
+    let senders = MemberSet::from_iter(usable.map(|(sender, _)| *sender)).difference(suspects);
     for subset in senders.iter_subsets().filter(|subset| subset.len() == code.required_shard_count)
     {
         let select =

@@ -14,6 +14,7 @@ pub mod config;
 pub mod directory;
 pub mod encoding;
 pub mod ids;
+pub mod join;
 pub mod ledger;
 pub mod link_share;
 pub mod mailbox;

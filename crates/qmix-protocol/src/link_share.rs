@@ -7,6 +7,7 @@ use crate::committee::Committee;
 use crate::directory::capacity::PacketWork;
 use crate::fragment::ErasureCode;
 use crate::ids::Peer;
+use crate::join::count_path_copies;
 
 /// A peer may use its mean share of this duration at once. It exceeds the batch interval.
 pub const BURST_DURATION: Duration = Duration::from_secs(8);
@@ -23,17 +24,15 @@ impl LinkShare {
     /// `committee` is that of the sender or the receiver.
     pub fn new(committee: &Committee, sender: Peer, receiver: Peer) -> Self {
         let required_count = ErasureCode::new(committee.layout).required_shard_count as f64;
-        let step_shard_count = ErasureCode::for_steps(committee.layout).required_shard_count as f64;
         let copy_count = PacketWork::new(committee.layout).copy_count;
         let fragment_fraction = (copy_count * required_count).recip();
         let (mean_fraction, peak_fraction) = match sender.group.cmp(&receiver.group) {
             Ordering::Equal => {
-                let joins = committee.iter_joins(receiver.member);
-                let steps =
-                    joins.filter(|step| committee.get_shard_senders(*step).contains(sender.member));
-                let step_fraction = steps.count() as f64 / (copy_count * step_shard_count);
+                let step_fraction =
+                    count_path_copies(committee.layout, sender.member, receiver.member) / copy_count;
+                let peak_factor: f64 = if crate::join::has_direct_join(committee.layout, sender.member, receiver.member) { std::env::var("QMIX_PEAK").map_or(1.0, |t| t.parse().unwrap()) } else { 1.0 }; // EXPERIMENT
                 // One further fragment covers the sender's lane or the exit's output, and fetches.
-                (step_fraction + fragment_fraction, required_count.recip())
+                (step_fraction + fragment_fraction, peak_factor * required_count.recip())
             }
             // The sender passes its fragment of a handoff to all members at once.
             Ordering::Less => (fragment_fraction, (committee.member_count() as f64).recip()),

@@ -4,6 +4,7 @@
 //! and from the same protocol data, so their forged messages match.
 
 mod adversary;
+mod break_joins;
 mod censor;
 mod corrupt_mailbox;
 mod equivocate;

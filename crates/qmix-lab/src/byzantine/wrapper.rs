@@ -11,7 +11,7 @@ use qmix_protocol::{Action, Input, Time};
 
 use super::adversary::{Adversary, Attack};
 use super::{
-    Controller, censor, equivocate, false_timeout, flood, lock, replay, silent, slow_leader, stall,
+    Controller, break_joins, censor, equivocate, false_timeout, flood, lock, replay, silent, slow_leader, stall,
     tamper, withhold,
 };
 use crate::scenario::FaultKind;
@@ -48,6 +48,7 @@ fn build_attack(kind: FaultKind, controller: &Arc<Controller>) -> Option<Box<dyn
         FaultKind::Censor => Box::new(censor::Censor::new(controller.clone())),
         FaultKind::Tamper => Box::new(tamper::Tamper),
         FaultKind::Withhold => Box::<withhold::Withhold>::default(),
+        FaultKind::BreakJoins => Box::new(break_joins::BreakJoins),
         FaultKind::Silent => Box::new(silent::Silent),
         FaultKind::Stall => Box::new(stall::Stall::default()),
         FaultKind::Replay => Box::<replay::Replay>::default(),

@@ -77,6 +77,7 @@ pub enum FaultKind {
     Censor,
     Tamper,
     Withhold,
+    BreakJoins,
     Silent,
     Stall,
     Replay,
@@ -101,7 +102,7 @@ impl FaultKind {
 
     /// Whether the member makes false statements about a batch, which outlast the fault.
     pub fn sends_wrong_data(self) -> bool {
-        matches!(self, Self::Equivocate | Self::Tamper)
+        matches!(self, Self::Equivocate | Self::Tamper | Self::BreakJoins)
     }
 }
 

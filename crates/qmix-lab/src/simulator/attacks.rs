@@ -16,7 +16,7 @@ use crate::report::Report;
 use crate::scenario::{FaultKind, Scenario};
 
 /// The kinds after whose end a member no longer counts as faulty.
-pub const ATTACK_KINDS: [FaultKind; 14] = {
+pub const ATTACK_KINDS: [FaultKind; 15] = {
     use FaultKind::*;
     [
         Kill,
@@ -33,6 +33,7 @@ pub const ATTACK_KINDS: [FaultKind; 14] = {
         Stall,
         Replay,
         Flood,
+        BreakJoins,
     ]
 };
 /// The variants of the worst schedule so far that each round of the search runs.

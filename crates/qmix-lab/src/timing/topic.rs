@@ -175,12 +175,13 @@ impl TracedMessage {
                 (object, index)
             }
             transfer::Message::Header { object, .. }
-            | transfer::Message::Request { object, .. } => (object, 0),
+            | transfer::Message::Request { object, .. }
+            | transfer::Message::HeaderRequest { object } => (object, 0),
             _ => return None,
         };
         let height = if let ObjectId::Block { height, .. } = object { height } else { 0 };
         let identity = (std::mem::discriminant(message), encode(&object));
-        let is_request = matches!(message, transfer::Message::Request { .. });
+        let is_request = matches!(message, transfer::Message::Request { .. } | transfer::Message::HeaderRequest { .. });
         Some(Self {
             shard_index,
             is_request,

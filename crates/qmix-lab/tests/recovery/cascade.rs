@@ -51,7 +51,11 @@ pub struct Cascade {
 impl Cascade {
     /// Returns once the cascade takes packets.
     pub fn start(parameters: Parameters) -> Self {
-        let configs = build_member_configs(&NetworkSpec { parameters, ..build_spec() }).into_iter();
+        Self::start_network(&NetworkSpec { parameters, ..build_spec() })
+    }
+
+    pub fn start_network(spec: &NetworkSpec) -> Self {
+        let configs = build_member_configs(spec).into_iter();
         let mut rng = ChaCha20Rng::seed_from_u64(1);
         let nodes = configs.map(|(peer, config)| (peer, Node::new(config, rng.random()))).collect();
         let mut cascade = Self {

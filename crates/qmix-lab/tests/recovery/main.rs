@@ -3,6 +3,7 @@
 mod archives;
 mod cascade;
 mod copies;
+mod direct_joins;
 mod handoffs;
 #[path = "../formats/member_configs.rs"]
 mod member_configs;

@@ -135,4 +135,8 @@ pub enum Message {
     Done {
         object: ObjectId,
     },
+    /// Asks for the header alone.
+    HeaderRequest {
+        object: ObjectId,
+    },
 }

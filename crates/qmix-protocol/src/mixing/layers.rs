@@ -52,13 +52,14 @@ pub fn compute_run(
             start_peeler(secrets, packets, exit_bucket_count.map(SelectorRanges::new))
         }
     };
-    let (mut result, code) = (RunResult::default(), ErasureCode::for_steps(layout));
+    let mut result = RunResult::default();
     for step in secrets.iter().map(|secret| secret.layer() + 1) {
         if step == layout.layer_count() {
             result.output = Some(peeler.finish(|packets| packets.concat()).into());
             break;
         }
-        // Each shard then has the size of an output chunk, and needs no padding.
+        let code = ErasureCode::for_step(layout, step);
+        // A coded shard then has the size of an output chunk, and needs no padding.
         let chunk_packet_count = code.required_shard_count * CHUNK_PACKET_COUNT;
         let encoded_chunks = peeler.visit_chunks_and_peel(chunk_packet_count, |chunk| {
             encode_chunk(code, chunk, own_index)

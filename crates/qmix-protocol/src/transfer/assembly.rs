@@ -104,6 +104,7 @@ pub struct Assembly {
     slots: BTreeMap<MemberIndex, Slot>,
     /// Only a forked lane block gives two: honest members may hold either fork.
     decodings: Vec<Decoding>,
+    /// The bytes of a fragment that is a whole copy of the object.
     reserved_bytes: usize,
     has_new_data: bool,
 }
@@ -123,8 +124,7 @@ impl Assembly {
     /// Reserves memory for each sender's fragment of an object of `object_byte_count`.
     pub fn reserve_bytes(&mut self, object_byte_count: usize) {
         // A quarter more covers the header, padding and bookkeeping.
-        let byte_count = object_byte_count / self.code.required_shard_count * 5 / 4;
-        self.reserved_bytes = self.reserved_bytes.max(byte_count);
+        self.reserved_bytes = self.reserved_bytes.max(object_byte_count * 5 / 4);
     }
 
     /// Returns by how much the messages of `sender`, with `added_bytes`, exceed its reservation.
@@ -132,7 +132,7 @@ impl Assembly {
         let stored_bytes = self.slots.get(&sender).map_or(0, |slot| {
             slot.shard_byte_count + slot.header.as_ref().map_or(0, Header::count_own_bytes)
         });
-        (stored_bytes + added_bytes).saturating_sub(self.reserved_bytes)
+        (stored_bytes + added_bytes).saturating_sub(self.reserved_bytes / self.code.get_required_count(sender))
     }
 
     pub fn drop_unreserved_shards(&mut self, sender: MemberIndex) {
@@ -160,6 +160,11 @@ impl Assembly {
             slot.shards.clear();
             slot.shard_byte_count = 0;
         }
+    }
+
+    /// Returns whether f+1 senders attest an object that is not decoded yet.
+    pub fn has_pending_header(&self) -> bool {
+        self.decodings.iter().any(|decoding| !decoding.is_delivered)
     }
 
     pub fn has_delivered(&self) -> bool {
@@ -257,8 +262,9 @@ impl Assembly {
                 slots.filter_map(move |(&sender, slot)| Some((sender, slot.shards.get(&index)?)))
             };
             let is_ready = |index| {
+                let mut shards = (1..).zip(iter_shards(index));
                 !decoding.tried.contains(&index)
-                    && iter_shards(index).count() >= self.code.required_shard_count
+                    && shards.any(|(count, (sender, _))| count >= self.code.get_required_count(sender))
             };
             if !decoding.is_running
                 && !decoding.is_delivered

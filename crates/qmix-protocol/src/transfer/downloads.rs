@@ -6,18 +6,22 @@ use std::time::Duration;
 use qmix_crypto::packet::MIXED_PACKET_BYTES;
 
 use super::assembly::Assembly;
-use super::route::{Senders, get_senders, is_push_receiver};
-use super::{ErasureCode, Header, JobOutput, Message, Missing, ObjectId, Part};
+use super::route::{Senders, get_join, get_senders, is_push_receiver};
+use super::{Header, JobOutput, Message, Missing, ObjectId, Part};
 use crate::blob::Blob;
 use crate::context::Context;
 use crate::driver::{Job, Work};
 use crate::ids::{BatchNumber, MemberIndex, MemberSet, Peer, Time};
 use crate::job::DecodingResult;
+use crate::join::has_direct_join;
 use crate::message::MAX_CONTROL_MESSAGE_BYTES;
 use crate::window::{BATCH_WINDOW, RETRY_INTERVAL, is_in_window};
 
 /// Time for which data in flight can arrive before the member fetches the object from its group.
 const FETCH_DELAY: Duration = Duration::from_millis(300);
+/// If no batch is retired for this long, a direct joiner asks all holders for their shards. No batch
+/// needs that while at most f members are faulty.
+const DIRECT_JOIN_TIMEOUT: Duration = Duration::from_secs(8);
 /// Upper bound on [`compute_unreserved_limit`], for an `admission_rate` above 4,100.
 const MAX_UNRESERVED_BYTES: usize = 64 << 20;
 /// A member that lags behind a flood's burst gets the shards of this many full batch waits early.
@@ -31,8 +35,10 @@ struct Download {
     missing_since: Option<Time>,
     /// The member has stopped waiting for a push, or never gets one.
     is_fetching: bool,
-    /// When each sender is asked next. A sender without an entry has not sent, and is not awaited.
-    request_times: BTreeMap<MemberIndex, Time>,
+    /// The sender of a direct join, until the member asks the other holders for shards too.
+    only_shard_sender: Option<MemberIndex>,
+    /// When each sender is asked next, by its index. One with `None` has not sent, and is not awaited.
+    request_times: [Option<Time>; u8::BITS as usize],
     /// The header of a delivered step, and the senders whose latest header since then differs.
     delivered: Option<(Header, MemberSet)>,
 }
@@ -48,7 +54,8 @@ impl Download {
             assembly: Some(create_assembly(context, senders, object)),
             missing_since: None,
             is_fetching: false,
-            request_times: BTreeMap::new(),
+            only_shard_sender: get_join(context, object).and_then(|join| join.direct_sender),
+            request_times: Default::default(),
             delivered: None,
         }
     }
@@ -59,38 +66,46 @@ impl Download {
         assembly.map_or(0, |assembly| assembly.count_unreserved_bytes(sender.member, added_bytes))
     }
 
-    fn send_due_requests(&mut self, context: &mut Context, missing: &Missing, may_be_lost: bool) {
+    fn send_due_requests(&mut self, context: &mut Context, missing: &Missing, may_be_lost: bool, retirement_time: Time) {
         let assembly = self
             .assembly
             .get_or_insert_with(|| create_assembly(context, self.senders, missing.object));
         assembly.reserve_bytes(missing.byte_count);
         if std::mem::replace(&mut self.is_fetching, missing.needs_fetch) != missing.needs_fetch {
             self.missing_since = None;
-            self.request_times.clear();
+            self.request_times.fill(None);
         }
         // A sender ignores a request that crosses its push.
         let first_delay = if missing.needs_fetch { FETCH_DELAY } else { Duration::ZERO };
-        let first_time = *self.missing_since.get_or_insert(context.now) + first_delay;
+        let missing_since = *self.missing_since.get_or_insert(context.now);
+        let (first_time, object) = (missing_since + first_delay, missing.object);
+        let expiry_time = missing_since.max(retirement_time) + DIRECT_JOIN_TIMEOUT;
+        self.only_shard_sender.take_if(|_| context.is_due(expiry_time));
         for sender in self.senders.iter() {
+            let request_time = &mut self.request_times[sender.member.index()];
             if !missing.needs_fetch && !may_be_lost {
-                self.request_times.entry(sender.member).or_insert(context.now + RETRY_INTERVAL);
+                request_time.get_or_insert(context.now + RETRY_INTERVAL);
             }
-            if context.is_due(*self.request_times.get(&sender.member).unwrap_or(&first_time)) {
-                self.request_times.insert(sender.member, context.now + RETRY_INTERVAL);
+            if context.is_due(request_time.unwrap_or(first_time)) {
+                *request_time = Some(context.now + RETRY_INTERVAL);
                 let received = assembly.prepare_request(sender.member);
-                context.send(sender, Message::Request { object: missing.object, received });
+                if self.only_shard_sender.is_none_or(|member| member == sender.member) {
+                    context.send(sender, Message::Request { object, received });
+                } else if !assembly.has_pending_header() {
+                    context.send(sender, Message::HeaderRequest { object });
+                }
             }
         }
     }
 
     fn finish(&mut self, context: &mut Context, object: ObjectId, is_push_expected: bool) {
         for sender in self.senders.iter() {
-            if is_push_expected || self.request_times.contains_key(&sender.member) {
+            if is_push_expected || self.request_times[sender.member.index()].is_some() {
                 context.send(sender, Message::Done { object });
             }
         }
         (self.assembly, self.missing_since) = (None, None);
-        self.request_times.clear();
+        self.request_times.fill(None);
     }
 }
 
@@ -104,6 +119,8 @@ pub struct Downloads {
     unreserved_limit: usize,
     /// The peers that have exceeded that limit since they last resynchronized.
     overflowing_peers: BTreeSet<Peer>,
+    /// When the member last retired a batch.
+    retirement_time: Time,
 }
 
 /// Returns whether fragments of `object` may arrive without a request.
@@ -127,11 +144,23 @@ fn compute_unreserved_limit(context: &Context) -> usize {
     let seconds = UNRESERVED_WAIT_COUNT * f64::from(wait_ms) / 1e3;
     let packet_count = parameters.compute_peak_packet_rate(committee.layout) * seconds;
     let byte_count = (packet_count * MIXED_PACKET_BYTES as f64) as usize;
-    (byte_count / ErasureCode::for_steps(committee.layout).required_shard_count)
-        .min(MAX_UNRESERVED_BYTES)
+    (byte_count / committee.fault_count()).min(MAX_UNRESERVED_BYTES)
+}
+
+/// Returns the multiple of [`compute_unreserved_limit`] that `sender` may store. A direct sender's
+/// fragment is as large as f others.
+fn get_limit_multiple(context: &Context, sender: Peer) -> usize {
+    let layout = context.committee().layout;
+    let is_direct = sender.group == context.own_group()
+        && has_direct_join(layout, sender.member, context.own_index());
+    if is_direct { layout.fault_count() } else { 1 }
 }
 
 impl Downloads {
+    pub fn handle_retired(&mut self, now: Time) {
+        self.retirement_time = now;
+    }
+
     /// Returns the assembly for a header or a shard that `from` has sent, or `None` to drop it. The
     /// member requests later what it dropped and turns out to need.
     pub fn admit_message(
@@ -164,7 +193,7 @@ impl Downloads {
         // Shards never displace a header, because f+1 headers reserve the memory for their shards.
         let header_allowance = if is_header { MAX_CONTROL_MESSAGE_BYTES } else { 0 };
         if self.downloads.get(&object)?.count_unreserved_bytes(from, byte_count) > 0
-            && unreserved.sum::<usize>() + byte_count > self.unreserved_limit + header_allowance
+            && unreserved.sum::<usize>() + byte_count > self.unreserved_limit * get_limit_multiple(context, from) + header_allowance
         {
             self.record_loss(retired_batch);
             self.overflowing_peers.insert(from);
@@ -178,7 +207,7 @@ impl Downloads {
         }
         let download = self.downloads.get_mut(&object)?;
         let assembly = download.assembly.as_mut()?;
-        download.request_times.insert(from.member, context.now + RETRY_INTERVAL);
+        download.request_times[from.member.index()] = Some(context.now + RETRY_INTERVAL);
         Some(assembly)
     }
 
@@ -196,7 +225,7 @@ impl Downloads {
         }
         for (_, download) in self.downloads.range_mut(object..) {
             if download.senders.contains(from)
-                && let Some(time) = download.request_times.get_mut(&from.member)
+                && let Some(time) = &mut download.request_times[from.member.index()]
                 && *time > context.now
             {
                 *time = context.now + RETRY_INTERVAL;
@@ -237,7 +266,7 @@ impl Downloads {
                 if has_overflowed {
                     assembly.drop_unreserved_shards(peer.member);
                 }
-                download.request_times.insert(peer.member, now);
+                download.request_times[peer.member.index()] = Some(now);
             }
         }
     }
@@ -271,21 +300,23 @@ impl Downloads {
     /// Requests the `missing` objects when that is due, starts decoding, and ends the downloads that
     /// are not needed any more.
     pub fn poll(&mut self, context: &mut Context, retired_batch: BatchNumber, missing: &[Missing]) {
-        let missing: BTreeMap<_, _> = missing.iter().map(|item| (item.object, item)).collect();
-        for &object in missing.keys() {
-            if let Some(senders) = get_senders(context, object, context.own_position()) {
-                self.downloads
-                    .entry(object)
-                    .or_insert_with(|| Download::new(context, senders, object));
-            }
-        }
+        // A poll meets hundreds of objects, so it merges the two sorted sequences instead of searching.
+        let mut missing = Vec::from_iter(missing.iter().rev());
+        missing.sort_by_key(|item| item.object);
+        missing.dedup_by_key(|item| item.object);
+        let (mut missing, mut new_items) = (missing.into_iter().peekable(), Vec::new());
+        let (last_lossy_batch, retirement_time) = (self.last_lossy_batch, self.retirement_time);
+        let send_requests = |context: &mut Context, download: &mut Download, item: &Missing| {
+            let may_be_lost =
+                matches!(item.object, ObjectId::Batch(batch, _) if batch <= last_lossy_batch);
+            download.send_due_requests(context, item, may_be_lost, retirement_time);
+        };
         self.downloads.retain(|&object, download| {
+            new_items.extend(std::iter::from_fn(|| missing.next_if(|item| item.object < object)));
             let is_push_expected = is_push_expected(context, retired_batch, object);
-            let missing = missing.get(&object);
-            if let Some(missing) = missing {
-                let may_be_lost =
-                    matches!(object, ObjectId::Batch(batch, _) if batch <= self.last_lossy_batch);
-                download.send_due_requests(context, missing, may_be_lost);
+            let item = missing.next_if(|item| item.object == object);
+            if let Some(item) = item {
+                send_requests(context, download, item);
             } else if download.missing_since.is_some()
                 || download.assembly.as_ref().is_some_and(Assembly::has_delivered)
             {
@@ -297,7 +328,13 @@ impl Downloads {
                     JobOutput::Decoded { object, result: task.decode_chunks() }.into()
                 });
             }
-            missing.is_some() || is_push_expected
+            item.is_some() || is_push_expected
         });
+        for item in new_items.into_iter().chain(missing) {
+            if let Some(senders) = get_senders(context, item.object, context.own_position()) {
+                let download = Download::new(context, senders, item.object);
+                send_requests(context, self.downloads.entry(item.object).or_insert(download), item);
+            }
+        }
     }
 }

@@ -18,6 +18,7 @@ pub use crate::message::transfer::{ChunkSummary, Header, Message, ObjectId, Part
 use crate::blob::Blob;
 use crate::context::Context;
 use crate::ids::{BatchNumber, MemberIndex, MemberSet, Peer};
+use crate::join::get_regular_senders;
 use downloads::Downloads;
 use uploads::Uploads;
 
@@ -51,7 +52,7 @@ pub struct Transfers {
     downloads: Downloads,
     uploads: Uploads,
     retired_batch: BatchNumber,
-    /// For each member that sends steps to this one, the retirements since it last did so.
+    /// For each member that sends this one a step of every batch, the retirements since it last did so.
     silent_batch_counts: BTreeMap<MemberIndex, u64>,
 }
 
@@ -98,6 +99,9 @@ impl Transfers {
             }
             Message::Request { object, received } => {
                 self.uploads.handle_request(context, from, object, &received, get_blob);
+            }
+            Message::HeaderRequest { object } => {
+                self.uploads.handle_header_request(context, from, object);
             }
             Message::Done { object } => {
                 self.uploads.handle_done(context, retired_batch, from, object);
@@ -156,10 +160,8 @@ impl Transfers {
             // The member has skipped to a checkpoint, so its earlier window covered other batches.
             self.downloads.record_loss(retired_batch);
         }
-        let committee = context.committee();
-        let joins = committee.iter_joins(context.own_index());
-        let senders: MemberSet =
-            joins.flat_map(|step| committee.get_holders(step - 1).iter()).collect();
+        self.downloads.handle_retired(context.now);
+        let senders = get_regular_senders(context.committee().layout, context.own_index());
         senders.iter().for_each(|member| *self.silent_batch_counts.entry(member).or_default() += 1);
         self.uploads.retain_objects(context, |object| {
             matches!(object, ObjectId::Batch(batch, _) if batch > retired_batch)

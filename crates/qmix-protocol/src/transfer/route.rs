@@ -3,6 +3,7 @@
 use super::{ObjectId, Part};
 use crate::context::Context;
 use crate::ids::{GroupIndex, MemberSet, Peer};
+use crate::join::Join;
 
 /// The members from which one member takes the fragments of an object.
 #[derive(Clone, Copy, Debug)]
@@ -59,12 +60,13 @@ pub fn is_push_receiver(context: &Context, object: ObjectId, receiver: Peer) -> 
     }
 }
 
+/// Returns the join that `object` is a step for.
+pub fn get_join(context: &Context, object: ObjectId) -> Option<Join> {
+    let ObjectId::Batch(_, Part::Step { step, .. }) = object else { return None };
+    Join::new(context.committee().layout, step.into())
+}
+
 /// Returns whether this member's push of `object` has shards. It sends them on request in any case.
 pub fn is_shard_sender(context: &Context, object: ObjectId) -> bool {
-    match object {
-        ObjectId::Batch(_, Part::Step { step, .. }) => {
-            context.committee().get_shard_senders(step.into()).contains(context.own_index())
-        }
-        _ => true,
-    }
+    get_join(context, object).is_none_or(|join| join.shard_senders.contains(context.own_index()))
 }

@@ -95,6 +95,8 @@ impl Uploads {
         {
             if repeat_times.get(&from).is_none_or(|&time| time <= now) {
                 let kind = match repeat_times.insert(from, now + RETRY_INTERVAL / 2) {
+                    // The peer's share of the link has no room for these shards.
+                    _ if !is_shard_sender(context, object) => SendKind::Repeat,
                     None => SendKind::First,
                     Some(_) if disconnected_peers.remove(&from) => SendKind::Replacement,
                     Some(_) => SendKind::Repeat,
@@ -116,6 +118,17 @@ impl Uploads {
         } else if let Some(upload) = self.uploads.get_mut(&object) {
             // The peer was done and has restarted, so it needs the coming push after all.
             upload.done_peers.remove(&from);
+        }
+    }
+
+    pub fn handle_header_request(&mut self, context: &mut Context, from: Peer, object: ObjectId) {
+        if may_send(context, object, from)
+            && let Some(Upload { fragment: Some(fragment), repeat_times, .. }) =
+                self.uploads.get_mut(&object)
+            && repeat_times.get(&from).is_none_or(|&time| time <= context.now)
+        {
+            repeat_times.insert(from, context.now + RETRY_INTERVAL / 2);
+            context.send(from, Message::Header { object, header: fragment.header.clone() });
         }
     }
 

@@ -126,24 +126,6 @@ fn cascade_of_a_released_format_keeps_its_layer_order() {
 }
 
 #[test]
-fn no_path_of_a_new_cascade_carries_more_than_two_fragments_of_a_slice() {
-    let count_fragments = |layer_order| {
-        let parameters = Parameters { layer_order, ..Parameters::default() };
-        let groups = vec![(0..7).map(build_relay).collect()];
-        let cascade = Cascade { parameters, groups, ..build_directory().cascades.remove(0) };
-        let committee = cascade.build_committees(Default::default()).unwrap().remove(0);
-        let mut counts = [[0; 7]; 7];
-        for step in 1..committee.layout.layer_count() {
-            for sender in committee.get_shard_senders(step).iter() {
-                counts[sender.index()][committee.get_joiner(step).unwrap().index()] += 1;
-            }
-        }
-        counts.into_iter().flatten().max()
-    };
-    assert_eq!([2, Parameters::default().layer_order].map(count_fragments), [Some(3), Some(2)]);
-}
-
-#[test]
 fn authority_refuses_to_sign_an_invalid_directory() {
     let cases: [Case; 9] = [
         (

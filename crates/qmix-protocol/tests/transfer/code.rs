@@ -12,10 +12,10 @@ fn every_set_of_enough_shards_decodes_and_no_smaller_one() {
         [1, 2].into_iter().flat_map(|f| [1, 64, 128, 191, 192, 5000].map(|n| (f, n)))
     {
         let (layout, blob) =
-            (LayerLayout::new(fault_count).unwrap(), build_blob(1, length, length));
+            (LayerLayout::with_order(fault_count, 2).unwrap(), build_blob(1, length, length));
         for (code, min_count) in [
             (ErasureCode::new(layout), fault_count + 1),
-            (ErasureCode::for_steps(layout), fault_count),
+            (ErasureCode::for_step(layout, 1), fault_count),
         ] {
             let get_shard =
                 |member| (member, Fragment::encode(&blob, code, member).shards.remove(0));
@@ -37,7 +37,7 @@ fn two_wrong_shards_of_five_never_change_the_result_or_frame_a_sender() {
 
 #[test]
 fn two_wrong_shards_of_four_never_change_a_step_or_frame_a_sender() {
-    verify_two_wrong_shards(ErasureCode::for_steps(LayerLayout::new(2).unwrap()), &[0, 2, 3, 6]);
+    verify_two_wrong_shards(ErasureCode::for_step(LayerLayout::with_order(2, 2).unwrap(), 1), &[0, 2, 3, 6]);
 }
 
 fn verify_two_wrong_shards(code: ErasureCode, senders: &[u8]) {

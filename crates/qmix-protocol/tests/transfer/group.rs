@@ -39,7 +39,7 @@ pub fn encode_fragment(blob: &Blob, sender: u8) -> Fragment {
 }
 
 pub fn encode_object(object: ObjectId, blob: &Blob, sender: u8) -> Fragment {
-    let code = ErasureCode::for_object(LayerLayout::new(2).unwrap(), object);
+    let code = ErasureCode::for_object(LayerLayout::with_order(2, 1).unwrap(), object);
     Fragment::encode(blob, code, MemberIndex(sender))
 }
 
@@ -78,12 +78,16 @@ pub struct Group(Vec<Node>);
 
 impl Group {
     pub fn new() -> Self {
+        Self::with_layout(LayerLayout::with_order(2, 1).unwrap())
+    }
+
+    pub fn with_layout(layout: LayerLayout) -> Self {
         let secrets: Vec<_> = (0..7).map(|index| IdentitySecret::from_seed([index; 32])).collect();
         let identities = secrets.iter().map(IdentitySecret::get_public).collect();
         let network = Digest::default();
         let committee = Committee::new(network, CascadeId(0), GroupIndex(0), identities);
         let mut committee = committee.unwrap();
-        committee.layout = LayerLayout::with_order(2, 1).unwrap();
+        committee.layout = layout;
         let committee = Arc::new(committee);
         let directory = Directory { network, version: 1, bucket_count: 1, ..Directory::default() };
         let build_node = |(index, secret)| {

@@ -19,9 +19,6 @@ use processor::Processor;
 
 pub const TICK_INTERVAL: Duration = Duration::from_millis(2);
 
-/// quinn sends at this multiple of the congestion controller's rate.
-const PACING_GAIN: f64 = 1.25;
-
 // The costs are those of a Zen 5 core with AVX-512 IFMA.
 const PEEL_SECONDS_PER_PACKET: f64 = 12e-6;
 const VERIFY_SECONDS_PER_PACKET: f64 = 22e-6;
@@ -46,10 +43,10 @@ pub struct Specification {
     /// The bandwidth of a member, each way, unless the scenario sets bandwidth_mbit.
     #[arg(long, default_value = "2400")]
     pub bandwidth_mbit: NonZeroU32,
-    /// The bandwidth from one member to one other. The default fits the median latency of runs
-    /// between machines with round trips of 100 to 600 ms.
-    #[arg(long, default_value = "170")]
-    pub path_mbit: NonZeroU32,
+    /// The bandwidth from one member to one other [default: the rate at which a relay's connection
+    /// starts].
+    #[arg(long)]
+    pub path_mbit: Option<NonZeroU32>,
 }
 
 impl Default for Specification {
@@ -96,7 +93,7 @@ impl Hardware {
             let share = LinkShare::new(&committees[receiver.group.index()], sender, receiver);
             let peak_bytes = share.peak_fraction * tick_bytes[from].min(tick_bytes[to]);
             PathLimits {
-                peak_bytes: (PACING_GAIN * peak_bytes).min(count_tick_bytes(path_mbit)),
+                peak_bytes: peak_bytes.min(path_mbit.map_or(f64::INFINITY, count_tick_bytes)),
                 mean_bytes: share.mean_fraction * tick_bytes[to],
                 burst_tick_count: BURST_DURATION.div_duration_f64(TICK_INTERVAL),
             }
