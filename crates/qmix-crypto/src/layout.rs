@@ -12,27 +12,13 @@ type ExcludedMembers = &'static [&'static [u8]];
 
 const EXCLUDED_MEMBERS_ONE_FAULT: ExcludedMembers = &[&[0], &[1], &[2], &[3]];
 
-/// Which holders of a layer push data to the member that joins at the next one. Any 2f of them include
-/// f honest ones, so a fragment of 1/f from each suffices.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum JoinKind {
-    /// The holder that leaves pushes a whole copy. The joiner must not be needed if that one is faulty.
-    Direct,
-    /// All holders but the previous step's joiner, which gets the result last. At step 1, all but the
-    /// holder that leaves.
-    WithoutLastJoiner,
-    /// All holders but the member with this index.
-    Without(u8),
-    /// All 2f+1 holders, each with a fragment of 1/(f+1).
-    AllHolders,
-}
-
 /// How a group takes a batch through its layers. A cascade keeps its plan for life, since its seeds
 /// are bound to the order, and a batch that was cut in two ways would have two sets of steps.
 struct LayerPlan {
     excluded_pairs: ExcludedMembers,
-    /// The kind of each join, from step 1. If it is empty, all are [`JoinKind::WithoutLastJoiner`].
-    join_kinds: &'static [JoinKind],
+    /// The steps that only the leaving holder sends to the joining one. Whichever two members are
+    /// faulty, every layer must keep three honest holders that get its input.
+    direct_steps: &'static [usize],
     max_slice_count: u8,
 }
 
@@ -46,7 +32,7 @@ const PLANS: [LayerPlan; LayerLayout::LATEST_ORDER as usize] = [
             &[0, 5], &[0, 2], &[2, 3], &[2, 6], &[3, 6], &[5, 6], &[3, 5],
             &[3, 4], &[4, 6], &[0, 6], &[1, 6], &[0, 1], &[1, 3], &[0, 3],
         ],
-        join_kinds: &[],
+        direct_steps: &[],
         max_slice_count: 8,
     },
     // No member joins more than three times. Five paths carry three fragments of each slice.
@@ -56,17 +42,17 @@ const PLANS: [LayerPlan; LayerLayout::LATEST_ORDER as usize] = [
             &[3, 5], &[3, 4], &[2, 4], &[2, 3], &[3, 6], &[2, 6], &[2, 5],
             &[5, 6], &[1, 5], &[1, 6], &[1, 4], &[0, 4], &[4, 6], &[0, 6],
         ],
-        join_kinds: &[],
+        direct_steps: &[],
         max_slice_count: 8,
     },
-    // No path carries more than two fragments of a slice, which are one copy of it.
+    // Every other join is direct. See `journal/direct-joins.md`.
     LayerPlan {
         excluded_pairs: &[
-            &[0, 1], &[1, 4], &[2, 4], &[1, 2], &[1, 6], &[2, 6], &[0, 2],
-            &[0, 6], &[3, 6], &[3, 4], &[0, 4], &[0, 5], &[0, 3], &[3, 5],
-            &[1, 5], &[1, 3], &[2, 3], &[2, 5], &[5, 6], &[4, 6], &[4, 5],
+            &[0, 1], &[1, 2], &[0, 2], &[0, 3], &[2, 3], &[2, 4], &[3, 4],
+            &[3, 5], &[4, 5], &[0, 5], &[0, 4], &[0, 6], &[4, 6], &[1, 4],
+            &[1, 3], &[3, 6], &[1, 6], &[1, 5], &[2, 5], &[2, 6], &[5, 6],
         ],
-        join_kinds: &[],
+        direct_steps: &[1, 3, 5, 7, 9, 11, 13, 15, 17, 19],
         max_slice_count: 16,
     },
 ];
@@ -75,7 +61,7 @@ const PLANS: [LayerPlan; LayerLayout::LATEST_ORDER as usize] = [
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LayerLayout {
     excluded_members: ExcludedMembers,
-    join_kinds: &'static [JoinKind],
+    direct_steps: &'static [usize],
     max_slice_count: u8,
 }
 
@@ -92,17 +78,16 @@ impl LayerLayout {
     pub fn with_order(fault_count: usize, layer_order: u32) -> Result<Self, CryptoError> {
         let plan = PLANS.get((layer_order as usize).wrapping_sub(1));
         let plan = plan.ok_or(CryptoError::UnsupportedLayerOrder { layer_order })?;
-        let plan = EXPERIMENT.as_ref().filter(|_| layer_order == 3).unwrap_or(plan); // EXPERIMENT
-        let (excluded_members, join_kinds) = match fault_count {
+        let (excluded_members, direct_steps) = match fault_count {
             1 => (EXCLUDED_MEMBERS_ONE_FAULT, &[][..]),
-            2 => (plan.excluded_pairs, plan.join_kinds),
+            2 => (plan.excluded_pairs, plan.direct_steps),
             _ => {
                 let layer_count = count_layers(fault_count)
                     .map_or_else(|| "over 2^64".to_owned(), |count| count.to_string());
                 return Err(CryptoError::UnsupportedFaultCount { fault_count, layer_count });
             }
         };
-        Ok(Self { excluded_members, join_kinds, max_slice_count: plan.max_slice_count })
+        Ok(Self { excluded_members, direct_steps, max_slice_count: plan.max_slice_count })
     }
 
     pub fn fault_count(&self) -> usize {
@@ -131,11 +116,9 @@ impl LayerLayout {
         self.excluded_members[layer].iter().fold(all_members, |mask, member| mask & !(1 << member))
     }
 
-    /// Returns the kind of the join after `step` layers, or `None` unless that is between two layers.
-    pub fn get_join_kind(&self, step: usize) -> Option<JoinKind> {
-        (1..self.layer_count())
-            .contains(&step)
-            .then(|| self.join_kinds.get(step - 1).copied().unwrap_or(JoinKind::WithoutLastJoiner))
+    /// Returns whether the join after `step` layers is direct.
+    pub fn is_direct_step(&self, step: usize) -> bool {
+        self.direct_steps.contains(&step)
     }
 
     /// Returns the length of a bucket entry inside `envelope_count` whole envelopes of format 1.
@@ -162,18 +145,3 @@ fn count_layers(fault_count: usize) -> Option<u64> {
         u64::try_from(product / index).ok()
     })
 }
-
-// EXPERIMENT
-static EXPERIMENT: std::sync::LazyLock<Option<LayerPlan>> = std::sync::LazyLock::new(|| {
-    let text = std::env::var("QMIX_PLAN").ok()?;
-    let items: Vec<&[u8]> = text.split(' ').map(str::as_bytes).collect();
-    let pairs: Vec<&'static [u8]> = items.iter().map(|i| &*vec![i[0] - 48, i[1] - 48].leak()).collect();
-    let kinds: Vec<_> = items[1..].iter().map(|i| match i.get(2) {
-        None => JoinKind::WithoutLastJoiner,
-        Some(b'd') => JoinKind::Direct,
-        Some(b't') => JoinKind::AllHolders,
-        _ => JoinKind::Without(i[3] - 48),
-    }).collect();
-    let max_slice_count = std::env::var("QMIX_SLICES").map_or(16, |t| t.parse().unwrap());
-    Some(LayerPlan { excluded_pairs: pairs.leak(), join_kinds: kinds.leak(), max_slice_count })
-});

@@ -124,7 +124,7 @@ fn each_slower_component_delays_tips_and_equal_hardware_replays_exactly() {
         Specification { cores: 0.15, ..default },
         // On a slower link the cascade refuses all tips.
         Specification { bandwidth_mbit: 80.try_into().unwrap(), ..default },
-        Specification { path_mbit: mbit, ..default },
+        Specification { path_mbit: Some(mbit), ..default },
     ] {
         let seconds = measure(slower);
         assert!(

@@ -40,12 +40,10 @@ impl ErasureCode {
         Self { required_shard_count: layout.fault_count() + 1, direct_sender: None }
     }
 
-    /// Returns the code of the packets after `step` layers.
+    /// Returns the code of the packets after `step` layers, whose shards at most 2f holders push.
     pub fn for_step(layout: LayerLayout, step: usize) -> Self {
-        Join::new(layout, step).map_or(Self::new(layout), |join| Self {
-            required_shard_count: join.required_shard_count,
-            direct_sender: join.direct_sender,
-        })
+        let direct_sender = Join::new(layout, step).and_then(|join| join.direct_sender);
+        Self { required_shard_count: layout.fault_count(), direct_sender }
     }
 
     pub fn for_object(layout: LayerLayout, object: ObjectId) -> Self {

@@ -1,6 +1,6 @@
 //! Who sends what at each join of a layer order. See `journal/direct-joins.md`.
 
-use qmix_crypto::{JoinKind, LayerLayout};
+use qmix_crypto::LayerLayout;
 
 use crate::ids::{MemberIndex, MemberSet};
 
@@ -12,37 +12,30 @@ pub struct Join {
     pub joiner: MemberIndex,
     /// The holders of the previous layer. All of them push a header.
     pub holders: MemberSet,
-    /// Those of them that also push shards.
+    /// Those of them that also push shards. Unless the join is direct, they are 2f, and the remaining
+    /// holder is the previous joiner, which gets the result last. Consecutive joins thus wait for each
+    /// other's headers, and not for each other's data. At step 1 it is the holder that leaves.
     pub shard_senders: MemberSet,
     /// In a direct join, the only shard sender, whose shards are whole chunks. If it is faulty, the
     /// joiner skips its layers until its next join.
     pub direct_sender: Option<MemberIndex>,
-    /// The number of the other holders' shards that give a chunk.
-    pub required_shard_count: usize,
 }
 
 impl Join {
     /// Returns `None` unless `step` is between two layers.
     pub fn new(layout: LayerLayout, step: usize) -> Option<Self> {
-        let kind = layout.get_join_kind(step)?;
+        if !(1..layout.layer_count()).contains(&step) {
+            return None;
+        }
         let get_holders = |layer| MemberSet(layout.get_holder_mask(layer));
         let (holders, next_holders) = (get_holders(step - 1), get_holders(step));
-        let shard_senders = match kind {
-            JoinKind::Direct => holders.difference(next_holders),
-            JoinKind::WithoutLastJoiner => {
-                holders.intersection(get_holders(if step == 1 { 1 } else { step - 2 }))
-            }
-            JoinKind::Without(member) => holders.difference(MemberSet::of(MemberIndex(member))),
-            JoinKind::AllHolders => holders,
-        };
-        Some(Self {
-            step,
-            joiner: next_holders.difference(holders).iter().next()?,
-            holders,
-            shard_senders,
-            direct_sender: shard_senders.iter().next().filter(|_| kind == JoinKind::Direct),
-            required_shard_count: layout.fault_count() + usize::from(kind == JoinKind::AllHolders),
-        })
+        let joiner = next_holders.difference(holders).iter().next()?;
+        let leaving_holder = holders.difference(next_holders).iter().next();
+        let direct_sender = leaving_holder.filter(|_| layout.is_direct_step(step));
+        let adjacent_holders = get_holders(if step == 1 { 1 } else { step - 2 });
+        let shard_senders =
+            direct_sender.map_or(holders.intersection(adjacent_holders), MemberSet::of);
+        Some(Self { step, joiner, holders, shard_senders, direct_sender })
     }
 
     /// Returns the bytes that `sender` pushes, as a multiple of the step's size.
@@ -50,7 +43,8 @@ impl Join {
         match self.direct_sender {
             _ if !self.shard_senders.contains(sender) => 0.0,
             Some(_) => 1.0,
-            None => (self.required_shard_count as f64).recip(),
+            // Any half of the senders give the step.
+            None => 2.0 / self.shard_senders.len() as f64,
         }
     }
 }

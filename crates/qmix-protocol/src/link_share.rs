@@ -29,10 +29,10 @@ impl LinkShare {
         let (mean_fraction, peak_fraction) = match sender.group.cmp(&receiver.group) {
             Ordering::Equal => {
                 let step_fraction =
-                    count_path_copies(committee.layout, sender.member, receiver.member) / copy_count;
-                let peak_factor: f64 = if crate::join::has_direct_join(committee.layout, sender.member, receiver.member) { std::env::var("QMIX_PEAK").map_or(1.0, |t| t.parse().unwrap()) } else { 1.0 }; // EXPERIMENT
+                    count_path_copies(committee.layout, sender.member, receiver.member)
+                        / copy_count;
                 // One further fragment covers the sender's lane or the exit's output, and fetches.
-                (step_fraction + fragment_fraction, peak_factor * required_count.recip())
+                (step_fraction + fragment_fraction, required_count.recip())
             }
             // The sender passes its fragment of a handoff to all members at once.
             Ordering::Less => (fragment_fraction, (committee.member_count() as f64).recip()),

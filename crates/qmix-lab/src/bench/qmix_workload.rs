@@ -144,7 +144,12 @@ fn measure_run(
     let decode = |(index, &summary)| {
         let shards =
             fragments.each_ref().map(|(sender, item)| (*sender, Bytes::clone(&item.shards[index])));
-        Some(decode_chunk(ErasureCode::for_step(layout, secrets.len()), summary, &shards)?.0.bytes().clone())
+        Some(
+            decode_chunk(ErasureCode::for_step(layout, secrets.len()), summary, &shards)?
+                .0
+                .bytes()
+                .clone(),
+        )
     };
     let (chunks, decode_microseconds) = time_per_item(packet_count, || {
         fragments[0].1.header.0.iter().enumerate().map(decode).collect::<Option<Vec<_>>>()

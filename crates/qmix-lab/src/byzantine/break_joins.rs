@@ -31,8 +31,12 @@ impl Attack for BreakJoins {
         message: Message,
     ) -> Option<Message> {
         let Message::Transfer(
-            ref original @ (transfer::Message::Header { object: ObjectId::Batch(batch, part), .. }
-            | transfer::Message::Shard { object: ObjectId::Batch(batch, part), .. }),
+            ref original @ (transfer::Message::Header {
+                object: ObjectId::Batch(batch, part), ..
+            }
+            | transfer::Message::Shard {
+                object: ObjectId::Batch(batch, part), ..
+            }),
         ) = message
         else {
             return Some(message);

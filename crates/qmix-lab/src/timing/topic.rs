@@ -181,7 +181,10 @@ impl TracedMessage {
         };
         let height = if let ObjectId::Block { height, .. } = object { height } else { 0 };
         let identity = (std::mem::discriminant(message), encode(&object));
-        let is_request = matches!(message, transfer::Message::Request { .. } | transfer::Message::HeaderRequest { .. });
+        let is_request = matches!(
+            message,
+            transfer::Message::Request { .. } | transfer::Message::HeaderRequest { .. }
+        );
         Some(Self {
             shard_index,
             is_request,

@@ -32,7 +32,8 @@ fn mix_victim(group: &mut Group) -> Tip {
 /// 0 and 1 decode to it, so only the count of headers can reject it.
 fn forge_step() -> Blob {
     let mut group = Group::start();
-    let (victim, code) = (mix_victim(&mut group), ErasureCode::for_steps(group.committee.layout));
+    let (victim, code) =
+        (mix_victim(&mut group), ErasureCode::for_step(group.committee.layout, STEP));
     let (mut summary, mut shards) = (None, Vec::new());
     for (sender, message) in &group.messages {
         match message {
@@ -57,7 +58,7 @@ fn forge_step() -> Blob {
 fn run_attack(colluder_count: usize) -> Outcome {
     let (mut group, forged) = (Group::start(), forge_step());
     let layout = group.committee.layout;
-    let code = ErasureCode::for_steps(layout);
+    let code = ErasureCode::for_step(layout, STEP);
     let peel_forged = |step| group.peel_packets(STEP..step, &forged.to_slices());
     let results: Vec<_> = (STEP + 1..=layout.layer_count()).map(peel_forged).collect();
 

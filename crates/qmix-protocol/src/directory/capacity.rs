@@ -5,7 +5,6 @@ use qmix_crypto::LayerLayout;
 use qmix_crypto::packet::MIXED_PACKET_BYTES;
 
 use super::{Cascade, Parameters};
-use crate::join::iter_joins;
 
 /// The fraction of a link's bandwidth that remains after Ethernet, IP, UDP and QUIC headers, at an
 /// MTU of 1,500.
@@ -57,9 +56,8 @@ impl PacketWork {
         let (fault_count, member_count) =
             (layout.fault_count() as f64, layout.member_count() as f64);
         let held_fraction = (2.0 * fault_count + 1.0) / member_count;
-        let step_copy_counts = iter_joins(layout)
-            .flat_map(|join| join.holders.iter().map(move |holder| join.count_copies(holder)));
-        let step_copy_count = step_copy_counts.sum::<f64>() / member_count;
+        // A joiner gets 2f fragments, of which f give the step.
+        let step_copy_count = 2.0 * (layout.layer_count() - 1) as f64 / member_count;
         let handoff_copy_count = member_count / (fault_count + 1.0);
         let lane_copy_count = 1.0 - 1.0 / member_count;
         Self {

@@ -132,7 +132,8 @@ impl Assembly {
         let stored_bytes = self.slots.get(&sender).map_or(0, |slot| {
             slot.shard_byte_count + slot.header.as_ref().map_or(0, Header::count_own_bytes)
         });
-        (stored_bytes + added_bytes).saturating_sub(self.reserved_bytes / self.code.get_required_count(sender))
+        (stored_bytes + added_bytes)
+            .saturating_sub(self.reserved_bytes / self.code.get_required_count(sender))
     }
 
     pub fn drop_unreserved_shards(&mut self, sender: MemberIndex) {
@@ -264,7 +265,8 @@ impl Assembly {
             let is_ready = |index| {
                 let mut shards = (1..).zip(iter_shards(index));
                 !decoding.tried.contains(&index)
-                    && shards.any(|(count, (sender, _))| count >= self.code.get_required_count(sender))
+                    && shards
+                        .any(|(count, (sender, _))| count >= self.code.get_required_count(sender))
             };
             if !decoding.is_running
                 && !decoding.is_delivered

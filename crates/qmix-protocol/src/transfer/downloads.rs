@@ -66,7 +66,13 @@ impl Download {
         assembly.map_or(0, |assembly| assembly.count_unreserved_bytes(sender.member, added_bytes))
     }
 
-    fn send_due_requests(&mut self, context: &mut Context, missing: &Missing, may_be_lost: bool, retirement_time: Time) {
+    fn send_due_requests(
+        &mut self,
+        context: &mut Context,
+        missing: &Missing,
+        may_be_lost: bool,
+        retirement_time: Time,
+    ) {
         let assembly = self
             .assembly
             .get_or_insert_with(|| create_assembly(context, self.senders, missing.object));
@@ -193,7 +199,8 @@ impl Downloads {
         // Shards never displace a header, because f+1 headers reserve the memory for their shards.
         let header_allowance = if is_header { MAX_CONTROL_MESSAGE_BYTES } else { 0 };
         if self.downloads.get(&object)?.count_unreserved_bytes(from, byte_count) > 0
-            && unreserved.sum::<usize>() + byte_count > self.unreserved_limit * get_limit_multiple(context, from) + header_allowance
+            && unreserved.sum::<usize>() + byte_count
+                > self.unreserved_limit * get_limit_multiple(context, from) + header_allowance
         {
             self.record_loss(retired_batch);
             self.overflowing_peers.insert(from);

@@ -37,7 +37,10 @@ fn two_wrong_shards_of_five_never_change_the_result_or_frame_a_sender() {
 
 #[test]
 fn two_wrong_shards_of_four_never_change_a_step_or_frame_a_sender() {
-    verify_two_wrong_shards(ErasureCode::for_step(LayerLayout::with_order(2, 2).unwrap(), 1), &[0, 2, 3, 6]);
+    verify_two_wrong_shards(
+        ErasureCode::for_step(LayerLayout::with_order(2, 2).unwrap(), 1),
+        &[0, 2, 3, 6],
+    );
 }
 
 fn verify_two_wrong_shards(code: ErasureCode, senders: &[u8]) {

@@ -73,7 +73,8 @@ fn forgery_of_the_direct_sender_and_a_colluder_is_never_delivered() {
     for has_true_header in [false, true] {
         let (mut fixture, forged) = (Fixture::new(), build_blob(2, 19_200, 1920));
         for sender in [fixture.direct_sender, fixture.other_holders[0]] {
-            let header = encode_fragment(if has_true_header { &fixture.blob } else { &forged }, 0).header;
+            let header =
+                encode_fragment(if has_true_header { &fixture.blob } else { &forged }, 0).header;
             let shards = encode_fragment(&forged, sender).shards;
             fixture.group.push_fragment(sender, STEP, Fragment { header, shards });
         }

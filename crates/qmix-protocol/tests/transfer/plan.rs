@@ -59,7 +59,10 @@ fn any_further_direct_join_lets_a_pair_stop_the_default_order() {
         let mut joins = Vec::from_iter(iter_joins(layout));
         joins[join.step - 1] =
             Join { shard_senders, direct_sender: shard_senders.iter().next(), ..join };
-        assert!(!iter_faulty_sets(layout).all(|faulty| is_live(layout, &joins, faulty)), "{join:?}");
+        assert!(
+            !iter_faulty_sets(layout).all(|faulty| is_live(layout, &joins, faulty)),
+            "{join:?}"
+        );
     }
 }
 
@@ -73,7 +76,8 @@ fn enough_members_expect_each_members_headers_and_none_expects_a_skipped_layer()
         {
             let layers = list_active_holders(layout, &joins, faulty);
             let own_joins = joins.iter().filter(|join| join.joiner == member);
-            let senders: MemberSet = own_joins.flat_map(|join| layers[join.step - 1].iter()).collect();
+            let senders: MemberSet =
+                own_joins.flat_map(|join| layers[join.step - 1].iter()).collect();
             let expected = get_regular_senders(layout, member).difference(faulty);
             assert_eq!(expected.difference(senders), MemberSet::EMPTY, "{faulty:?}, {member:?}");
             let observers = (members.difference(faulty).iter())
@@ -90,7 +94,8 @@ fn copies_of_a_batch_are_those_of_the_documentation() {
         let iter_paths =
             |from: MemberIndex| members.iter().map(move |to| count_path_copies(layout, from, to));
         let count_egress = |member| {
-            let handoff_count = if get_holders(layout, 20).contains(member) { 7.0 / 3.0 } else { 0.0 };
+            let handoff_count =
+                if get_holders(layout, 20).contains(member) { 7.0 / 3.0 } else { 0.0 };
             iter_paths(member).sum::<f64>() + handoff_count + 6.0 / 7.0
         };
         let max_egress = members.iter().map(count_egress).fold(0.0, f64::max);
