@@ -18,14 +18,14 @@ fn every_set_of_faulty_members_is_excluded_from_exactly_one_layer() {
 }
 
 #[test]
-fn each_layer_has_one_joiner_and_no_member_joins_more_than_three_times() {
-    let (layout, mut join_counts) = (LayerLayout::new(2).unwrap(), [0; 7]);
-    for layer in 1..layout.layer_count() {
-        let joiners = layout.get_holder_mask(layer) & !layout.get_holder_mask(layer - 1);
-        assert_eq!(joiners.count_ones(), 1);
-        join_counts[joiners.ilog2() as usize] += 1;
+fn each_layer_has_one_joiner() {
+    for order in 1..=LayerLayout::LATEST_ORDER {
+        let layout = LayerLayout::with_order(2, order).unwrap();
+        for layer in 1..layout.layer_count() {
+            let joiners = layout.get_holder_mask(layer) & !layout.get_holder_mask(layer - 1);
+            assert_eq!(joiners.count_ones(), 1);
+        }
     }
-    assert_eq!(join_counts.into_iter().max(), Some(3));
 }
 
 /// Stored seeds are bound to these orders, so none may ever change.

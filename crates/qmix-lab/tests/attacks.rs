@@ -45,6 +45,23 @@ fn no_pair_and_no_attack_keeps_a_quiet_batch_past_the_deadline() {
     assert!(run_attacks(&scenario, build_specification(), cases, rayon::current_num_threads()));
 }
 
+/// A member that waited for a retry of a direct join, or for its timeout, would add 2 s or more.
+#[test]
+fn pair_that_breaks_its_direct_joins_delays_a_batch_no_more_than_a_silent_one() {
+    let header = "name = 'joins'\nseed = 1\nduration_seconds = 10\nnetwork.delay_ms = [50, 300]\n\
+                  traffic.rate = [[0, 1000]]\n";
+    for members in ["[0, 2]", "[1, 6]", "[3, 4]"] {
+        let [silent_seconds, seconds] = ["silent", "break_joins"].map(|kind| {
+            let text = format!("{header}{}", format_fault(kind, members, "at_seconds = 0"));
+            let scenario = Scenario::parse(&text).unwrap();
+            let report = run_scenario(&scenario, build_specification(), None, false).unwrap();
+            assert!(report.passed && report.tips.saved > 0, "{kind} {members}: {report}");
+            report.delivery_seconds.max
+        });
+        assert!(seconds < silent_seconds + 1.0, "{members}: {seconds} s, not {silent_seconds} s");
+    }
+}
+
 /// No later batch can hide a wait of this one.
 #[test]
 fn only_batch_of_an_idle_cascade_keeps_the_deadline() {

@@ -11,9 +11,12 @@ use qmix_protocol::{BatchNumber, Epoch, MemberIndex, Message};
 
 use crate::group::{Group, MIN_BATCH_SIZE, Tip, convert_posted};
 
-/// The first step that members 0, 1 and 2 all attest.
-const STEP: usize = 9;
-const OBJECT: ObjectId = ObjectId::Batch(BatchNumber(1), Part::Step { step: STEP as u8, slice: 0 });
+/// Members 0, 1 and 2 attest both. The first is a coded join, and member 0 sends the second directly.
+const STEPS: [usize; 2] = [8, 9];
+
+fn build_object(step: usize) -> ObjectId {
+    ObjectId::Batch(BatchNumber(1), Part::Step { step: step as u8, slice: 0 })
+}
 
 struct Outcome {
     /// An honest member sent a result of the forged step, or its digest.
@@ -30,17 +33,22 @@ fn mix_victim(group: &mut Group) -> Tip {
 
 /// Returns the true step with only the victim's packet in its first two thirds. The shards of members
 /// 0 and 1 decode to it, so only the count of headers can reject it.
-fn forge_step() -> Blob {
+fn forge_step(step: usize) -> Blob {
+    let target = build_object(step);
     let mut group = Group::start();
     let (victim, code) =
-        (mix_victim(&mut group), ErasureCode::for_step(group.committee.layout, STEP));
+        (mix_victim(&mut group), ErasureCode::for_step(group.committee.layout, step));
     let (mut summary, mut shards) = (None, Vec::new());
     for (sender, message) in &group.messages {
         match message {
-            Message::Transfer(transfer::Message::Header { object: OBJECT, header }) => {
+            Message::Transfer(transfer::Message::Header { object, header })
+                if *object == target =>
+            {
                 summary = Some(header.0[0]);
             }
-            Message::Transfer(transfer::Message::Shard { object: OBJECT, bytes, .. }) => {
+            Message::Transfer(transfer::Message::Shard { object, bytes, .. })
+                if *object == target =>
+            {
                 shards.push((*sender, bytes.clone()));
             }
             _ => {}
@@ -49,30 +57,33 @@ fn forge_step() -> Blob {
     let mut bytes = decode_chunk(code, summary.unwrap(), &shards).unwrap().0.bytes().to_vec();
     let forged_length = bytes.len() * 2 / 3;
     bytes[..forged_length].fill(0);
-    let peeled = group.peel_packets(0..STEP, &[convert_posted(&[victim.packet])]);
+    let peeled = group.peel_packets(0..step, &[convert_posted(&[victim.packet])]);
     bytes[..peeled.byte_count()].copy_from_slice(peeled.chunks[0].bytes());
     Blob { chunks: vec![Chunk::new(bytes.into())] }
 }
 
 /// The first `colluder_count` members send the forged step. Runs are deterministic, so it fits this one.
-fn run_attack(colluder_count: usize) -> Outcome {
-    let (mut group, forged) = (Group::start(), forge_step());
+fn run_attack(step: usize, colluder_count: usize) -> Outcome {
+    let (mut group, forged) = (Group::start(), forge_step(step));
+    let target = build_object(step);
     let layout = group.committee.layout;
-    let code = ErasureCode::for_step(layout, STEP);
-    let peel_forged = |step| group.peel_packets(STEP..step, &forged.to_slices());
-    let results: Vec<_> = (STEP + 1..=layout.layer_count()).map(peel_forged).collect();
+    let code = ErasureCode::for_step(layout, step);
+    let peel_forged = |end| group.peel_packets(step..end, &forged.to_slices());
+    let results: Vec<_> = (step + 1..=layout.layer_count()).map(peel_forged).collect();
 
     let mut delayed_senders = BTreeSet::new();
     group.interceptor = Box::new(move |sender, mut message| {
         let is_colluder = sender.index() < colluder_count;
         let forge_fragment = || Fragment::encode(&forged, code, sender);
         match &mut message {
-            Message::Transfer(transfer::Message::Header { object: OBJECT, header }) => {
+            Message::Transfer(transfer::Message::Header { object, header })
+                if *object == target =>
+            {
                 if is_colluder {
                     let mut fragment = forge_fragment();
                     *header = fragment.header;
                     // A colluder sends its shard even if an honest holder would push only the header.
-                    let (object, bytes) = (OBJECT, fragment.shards.remove(0));
+                    let (object, bytes) = (target, fragment.shards.remove(0));
                     let shard = transfer::Message::Shard {
                         object,
                         index: 0,
@@ -85,8 +96,8 @@ fn run_attack(colluder_count: usize) -> Outcome {
                     return vec![];
                 }
             }
-            Message::Transfer(transfer::Message::Shard { object: OBJECT, bytes, .. })
-                if is_colluder =>
+            Message::Transfer(transfer::Message::Shard { object, bytes, .. })
+                if *object == target && is_colluder =>
             {
                 *bytes = forge_fragment().shards.remove(0);
             }
@@ -122,11 +133,13 @@ fn run_attack(colluder_count: usize) -> Outcome {
 
 #[test]
 fn holder_releases_nothing_derived_from_an_input_that_two_members_attest() {
-    let outcome = run_attack(2);
-    assert!(!outcome.was_released && outcome.was_delivered);
+    for step in STEPS {
+        let outcome = run_attack(step, 2);
+        assert!(!outcome.was_released && outcome.was_delivered, "step {step}");
+    }
 }
 
 #[test]
 fn control_with_three_attestations_releases_the_forgery() {
-    assert!(run_attack(3).was_released);
+    assert_eq!(STEPS.map(|step| run_attack(step, 3).was_released), [true; 2]);
 }

@@ -1,6 +1,8 @@
 //! The worst attacks that searches have found on working links, at the derived `admission_rate`.
 //! Each file has the `layer_order` for which it was found.
 
+use std::num::NonZeroU32;
+
 use qmix_lab::report::Report;
 use qmix_lab::scenario::Scenario;
 use qmix_lab::simulator::{Specification, run_scenario};
@@ -29,7 +31,10 @@ fn verify_deadline_and_saved_fraction(
     scale: u32,
     min_fraction: f64,
 ) -> Report {
-    let specification = Specification { scale: scale.try_into().unwrap(), ..Default::default() };
+    // The searches ran on such paths, which is what tunnels between test machines have carried.
+    let path_mbit = NonZeroU32::new(170);
+    let specification =
+        Specification { scale: scale.try_into().unwrap(), path_mbit, ..Default::default() };
     let report = run_scenario(scenario, specification, None, false).unwrap();
     let admitted_count = f64::from(scenario.parameters.admission_rate) * scenario.duration_seconds;
     let min_saved_count = min_fraction * admitted_count.min(report.tips.offered as f64);

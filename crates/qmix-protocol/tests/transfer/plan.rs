@@ -100,8 +100,11 @@ fn copies_of_a_batch_are_those_of_the_documentation() {
         };
         let max_egress = members.iter().map(count_egress).fold(0.0, f64::max);
         let max_path = members.iter().flat_map(iter_paths).fold(0.0, f64::max);
-        format!("{max_egress:.1} from a member, {max_path:.1} on a path")
+        let count_ingress =
+            |to| members.iter().map(|from| count_path_copies(layout, from, to)).sum::<f64>();
+        let max_ingress = members.iter().map(count_ingress).fold(0.0, f64::max);
+        format!("{max_egress:.1} from a member, {max_ingress:.1} to one, {max_path:.1} on a path")
     };
-    assert_eq!(count_copies(2), "9.2 from a member, 1.5 on a path");
-    assert_eq!(count_copies(3), "7.2 from a member, 1.5 on a path");
+    assert_eq!(count_copies(2), "9.2 from a member, 6.0 to one, 1.5 on a path");
+    assert_eq!(count_copies(3), "7.2 from a member, 5.0 to one, 1.5 on a path");
 }
