@@ -49,7 +49,7 @@ pub fn get_part_page_count(committee: &Committee) -> u32 {
 }
 
 fn get_code(committee: &Committee) -> ErasureCode {
-    ErasureCode { required_shard_count: committee.quorum_size() }
+    ErasureCode { required_shard_count: committee.quorum_size(), direct_sender: None }
 }
 
 /// A page without its certificate, of which members have different ones.
