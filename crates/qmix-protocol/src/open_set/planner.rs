@@ -14,7 +14,7 @@ const OPENING_UTILIZATION: f64 = 0.5;
 const TARGET_UTILIZATION: f64 = 0.4;
 /// A cascade closes if the others would have stayed below this fraction throughout the calm period.
 const CLOSING_UTILIZATION: f64 = 0.3;
-/// The highest fraction of the capacity that a shorter page interval can cause.
+/// A shorter page interval may raise the load to this fraction of the capacity.
 const SHORTENING_UTILIZATION: f64 = 0.45;
 /// It is also the longest page interval, so every page has adopted an interval of this age.
 pub const CALM_PERIOD: Duration = Duration::from_secs(120);
@@ -27,6 +27,10 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 /// No cascade closes, and no active one returns to the set, sooner after a change of the set.
 pub(super) const SETTLING_TIME: Duration = Duration::from_secs(10);
 const MIN_LENGTHENING_INTERVAL: Duration = Duration::from_secs(3);
+/// A step of the interval by a ratio closer to 1 changes the load too little for an estimate.
+const MAX_MEASURED_RATIO: f64 = 0.7;
+/// At least this fraction of the load counts as cover, for the error of that estimate.
+const MIN_COVER_FRACTION: f64 = 0.1;
 /// Intervals are multiples of this, so that a member's vote changes rarely.
 const INTERVAL_STEP_MS: u32 = 1000;
 /// At the directory's interval, a page sends to each of up to this many cascades.
@@ -67,6 +71,7 @@ pub(super) struct Plan {
 pub(super) struct Planner {
     /// The loads of the calm period, and one before it. There is no gap between them.
     samples: VecDeque<(Time, f64)>,
+    tip_estimate: TipEstimate,
 }
 
 impl Planner {
@@ -124,8 +129,7 @@ impl Planner {
         open_count - usize::from(is_calm && observation.membership_age >= SETTLING_TIME)
     }
 
-    /// The network cannot tell cover from tips, so it assumes that all load may be cover.
-    fn compute_page_interval(&self, now: Time, observation: &Observation) -> Option<u32> {
+    fn compute_page_interval(&mut self, now: Time, observation: &Observation) -> Option<u32> {
         let &Observation { load, open_count, page_interval_ms, directory_interval_ms, .. } =
             observation;
         let min_count = observation.get_min_count();
@@ -138,22 +142,64 @@ impl Planner {
         // Above this load, further cascades open or stay open.
         let max_load = min_capacity
             * if open_count > min_count { CLOSING_UTILIZATION } else { OPENING_UTILIZATION };
+        if load > max_load || page_interval_ms.is_none() {
+            self.tip_estimate = TipEstimate::default();
+        }
         if load > max_load && observation.interval_age >= MIN_LENGTHENING_INTERVAL {
             let factor = load / (CLOSING_UTILIZATION * min_capacity);
             return Some(round_up(current_ms * factor.max(2.0)));
         }
         let is_relieved = page_interval_ms.is_some()
             && open_count <= min_count
-            && observation.interval_age >= CALM_PERIOD + SETTLING_TIME;
+            && observation.interval_age >= self.tip_estimate.get_adoption_time(current_ms);
         let Some(peak_load) = self.find_peak_load(now, load).filter(|_| is_relieved) else {
             return page_interval_ms;
         };
-        let shortest_ms = current_ms * peak_load / (SHORTENING_UTILIZATION * min_capacity);
+        let recent_load = self.compute_recent_load(now);
+        let tip_load = self.tip_estimate.update(current_ms, recent_load).min(recent_load);
+        let cover_load = (recent_load - tip_load).max(MIN_COVER_FRACTION * recent_load);
+        let spare_capacity = SHORTENING_UTILIZATION * min_capacity - (peak_load - cover_load);
+        let shortest_ms = current_ms * cover_load / spare_capacity.max(1.0);
         let covered_count = min_count.min(MAX_COVERED_CASCADE_COUNT) as f64;
         if shortest_ms * covered_count <= directory_interval_ms.into() {
             return None;
         }
         let shortest_ms = round_up(shortest_ms.max(f64::from(directory_interval_ms) + 1.0));
         page_interval_ms.min(Some(shortest_ms))
+    }
+
+    fn compute_recent_load(&self, now: Time) -> f64 {
+        let recent = self.samples.iter().filter(|&&(time, _)| now.since(time) <= SETTLING_TIME);
+        recent.clone().map(|&(_, load)| load).sum::<f64>() / recent.count() as f64
+    }
+}
+
+/// The network cannot tell cover from tips. But only cover grows when the page interval shortens, so
+/// the loads at two intervals show the rate of tips. Until then, all load counts as cover.
+#[derive(Debug, Default)]
+struct TipEstimate {
+    tip_load: f64,
+    /// The last page interval that all pages had adopted, in milliseconds, and the load at it.
+    last_measurement: Option<(f64, f64)>,
+}
+
+impl TipEstimate {
+    /// Returns the age from which on all pages use the current interval, and the load shows it. A page
+    /// learns of a change when it sends.
+    fn get_adoption_time(&self, interval_ms: f64) -> Duration {
+        let longest_ms = self.last_measurement.map(|(last_ms, _)| last_ms.max(interval_ms));
+        let longest = longest_ms.map(|milliseconds| Duration::from_secs_f64(milliseconds / 1e3));
+        longest.map_or(CALM_PERIOD, |longest| (2 * longest).min(CALM_PERIOD)) + 2 * SETTLING_TIME
+    }
+
+    /// Returns the estimated rate of tips.
+    fn update(&mut self, interval_ms: f64, load: f64) -> f64 {
+        if let Some((last_ms, last_load)) = self.last_measurement.replace((interval_ms, load))
+            && interval_ms <= MAX_MEASURED_RATIO * last_ms
+        {
+            let cover_load = (load - last_load) / (1.0 - interval_ms / last_ms);
+            self.tip_load = (load - cover_load).clamp(0.0, load);
+        }
+        self.tip_load
     }
 }

@@ -56,6 +56,8 @@ define_scenarios! {
     uneven_partition_heals: Obstruct, 2;
     delayed_set_leaves_no_source_alone_in_a_new_cascade: Inflate, 2;
     few_pages_keep_the_default_interval: Inflate, 2;
+    few_pages_regain_the_default_interval_beside_tips: Silent, 2;
+    pages_just_beyond_the_default_interval_do_not_oscillate: Silent, 2;
     many_pages_fit_beside_the_peak: Obstruct, 2;
     cover_alone_holds_no_cascade_open: Withhold, 2;
     authority_drains_and_activates: Obstruct, 2;
@@ -103,7 +105,7 @@ fn wait_until_accepting(world: &mut World, timeout_seconds: f64, expected: &[usi
 /// Returns the time until two cascades are left, with the default interval. None may open meanwhile.
 fn wait_until_quiet(world: &mut World) -> f64 {
     let activation_count = world.count_activations();
-    let timeout_seconds = 400.0 + 30.0 * world.cascades.len() as f64;
+    let timeout_seconds = 600.0 + 30.0 * world.cascades.len() as f64;
     let seconds = world.run_until(timeout_seconds, |world| {
         (world.get_set().cascades.len(), world.get_set().page_interval_ms) == (2, None)
     });
@@ -324,10 +326,33 @@ fn delayed_set_leaves_no_source_alone_in_a_new_cascade(world: &mut World) -> Str
 }
 
 fn few_pages_keep_the_default_interval(world: &mut World) -> String {
-    world.traffic.page_count.move_to(200.0, 1.0);
     run_quiet_load(world);
+    world.traffic.page_count.move_to(200.0, 10.0);
     assert_stable(world, 60.0);
     assert_eq!(world.get_set().page_interval_ms, None);
+    world.get_set().to_string()
+}
+
+/// If the tips counted as cover, the default interval would seem to overload the cascades.
+fn few_pages_regain_the_default_interval_beside_tips(world: &mut World) -> String {
+    world.traffic.page_count.move_to(200.0, 1.0);
+    world.traffic.tip_rate.move_to(CASCADE_RATE, 20.0);
+    world.run_for(60.0);
+    assert_eq!(world.get_set().page_interval_ms, Some(120_000));
+    world.traffic.tip_rate.move_to(400.0, 1.0);
+    let seconds = wait_until_quiet(world);
+    assert_stable(world, 30.0);
+    format!("default after {seconds:.0} s")
+}
+
+/// The default interval would not overload the cascades, but open another.
+fn pages_just_beyond_the_default_interval_do_not_oscillate(world: &mut World) -> String {
+    world.traffic.page_count.move_to(700.0, 20.0);
+    world.run_for(30.0);
+    let activation_count = world.count_activations();
+    world.run_for(500.0);
+    assert_eq!(world.count_activations(), activation_count);
+    assert_eq!((world.get_set().cascades.len(), world.get_set().page_interval_ms), (2, Some(2000)));
     world.get_set().to_string()
 }
 
