@@ -209,6 +209,11 @@ impl Activity {
         self.is_active() && !self.stage.is_active()
     }
 
+    /// Returns whether the cascade is in reserve, and neither takes packets nor is about to.
+    pub fn is_idle_reserve(&self) -> bool {
+        self.state == CascadeState::Reserve && !self.stage.is_active() && !self.is_active()
+    }
+
     fn is_closed_by_open_set(&self) -> bool {
         self.state == CascadeState::Reserve && self.is_opened == Some(false)
     }

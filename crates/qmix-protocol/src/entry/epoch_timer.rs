@@ -10,7 +10,7 @@ use super::view::View;
 use crate::api::EpochKeys;
 use crate::context::Context;
 use crate::directory::{Directory, MailboxState};
-use crate::ids::{Epoch, MemberIndex, MemberSet, Time};
+use crate::ids::{MemberIndex, MemberSet, Time};
 use crate::packet_format::PacketFormat;
 use crate::rate_limit::RateLimit;
 
@@ -23,6 +23,10 @@ const REQUEST_INTERVAL_EPOCH_COUNT: u32 = 144;
 /// A recovering member abstains for this many batches. It cannot use an epoch that opens sooner, so
 /// ending the epoch before they are decided would only use up the rate limit.
 const EARLY_END_DELAY_BATCH_COUNT: u32 = 2;
+
+/// The epochs of a closed reserve cascade are this many times as long. They hold no packet, and the two
+/// batches that end one are most of its relays' traffic.
+const IDLE_EPOCH_MULTIPLE: u32 = 3;
 
 /// A version reaches the keys after two epoch ends, or more if a later group gets it late. The limit
 /// stops early ends while a group lacks it.
@@ -198,7 +202,7 @@ impl EpochTimer {
                 .filter(|keys| keys.get_min_directory_version() < directory.version);
             let Some(keys) = old_keys else { return false };
             return self.directory_ends.is_end_due(directory, keys, activity)
-                || self.is_expired(context, activity.epoch);
+                || self.is_expired(context, activity);
         }
         let is_requested = self.requesters.accept_requests(context, view.abstaining_members);
         self.requested_batch_count = is_requested.then(|| self.requested_batch_count.unwrap_or(0));
@@ -212,16 +216,17 @@ impl EpochTimer {
             })
             || (is_end_useful && self.recovery_ends.try_reserve(context, self.opened_at))
             || packet_count >= parameters.epoch_packet_count.into()
-            || self.is_expired(context, activity.epoch)
+            || self.is_expired(context, activity)
     }
 
-    fn is_expired(&self, context: &mut Context, epoch: Epoch) -> bool {
+    fn is_expired(&self, context: &mut Context, activity: &Activity) -> bool {
         let epoch_duration = Duration::from_secs(context.config.parameters.epoch_seconds.into());
         // The batches give a lower bound on the epoch's age that survives a restart.
         let interval_count = self.batch_count.saturating_sub(1).try_into().unwrap_or(u32::MAX);
         let min_age =
             context.config.parameters.get_min_batch_interval().saturating_mul(interval_count);
-        min_age.max(self.age.get_min_age(epoch)) >= epoch_duration
-            || context.is_due(self.opened_at + epoch_duration)
+        let multiple = if activity.is_idle_reserve() { IDLE_EPOCH_MULTIPLE } else { 1 };
+        min_age.max(self.age.get_min_age(activity.epoch)) >= epoch_duration
+            || context.is_due(self.opened_at + epoch_duration * multiple)
     }
 }

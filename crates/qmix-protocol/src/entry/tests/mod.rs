@@ -10,4 +10,5 @@ mod group;
 mod latency;
 mod progress;
 mod receipts;
+mod reserve;
 mod undone_deletions;
