@@ -43,8 +43,6 @@ pub struct Report {
     pub median_tips_per_batch: u64,
     pub max_tips_per_batch: u64,
     pub late_inclusions: u64,
-    /// The packets per second that each cascade admits.
-    pub admission_rate: u32,
     /// The TLS connections that sources opened, divided by the offered tips.
     pub connections_per_tip: f64,
     #[serde(flatten)]
@@ -61,6 +59,10 @@ pub struct Report {
 /// What the runner observed beyond the history.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Measurements {
+    /// The packets per second that a cascade admitted: the median over the honest entry members' decisions.
+    pub admission_rate: u32,
+    /// The lowest such median of a single batch.
+    pub min_admission_rate: u32,
     /// Indexed by group, over the honest members of all cascades, by the name of the stage.
     pub stage_seconds: Vec<BTreeMap<String, Percentiles>>,
     /// The largest sum of the deciding view numbers over a group's batches.
@@ -399,7 +401,7 @@ impl fmt::Display for Report {
                 if self.measurements.light_clients { "LIGHTER than real ones" } else { "real" },
                 self.connections_per_tip,
                 downloads.sharing_newsroom_count,
-                self.admission_rate
+                self.measurements.admission_rate
             )?;
         }
         if downloads.max_newsroom_bytes > 0 {

@@ -1,6 +1,7 @@
 //! What a member knows from the start.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::committee::{Committee, Signer};
 use crate::directory::{Directory, Parameters};
@@ -17,12 +18,18 @@ pub struct MemberConfig {
 }
 
 impl MemberConfig {
-    /// Returns the packets per second that one lane may take under `directory`.
+    /// Returns the highest value of [`Self::compute_lane_rate_at_delay`].
     pub fn compute_lane_rate(&self, directory: &Directory) -> f64 {
+        self.compute_lane_rate_at_delay(directory, Duration::ZERO)
+    }
+
+    /// Returns the packets per second that one lane may take under `directory`, on links with a mean
+    /// one-way delay of `link_delay`.
+    pub fn compute_lane_rate_at_delay(&self, directory: &Directory, link_delay: Duration) -> f64 {
         let committee = &self.signer.committee;
         let rate = (directory.get_cascade(committee.cascade))
             .map_or(self.parameters.admission_rate, |item| {
-                item.compute_admitted_rate(committee.layout)
+                item.compute_rate_at_delay(committee.layout, link_delay)
             });
         f64::from(rate) / committee.quorum_size() as f64
     }

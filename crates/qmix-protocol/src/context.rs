@@ -17,7 +17,6 @@ pub use crate::encoding::encode;
 use crate::ids::{BatchNumber, GroupIndex, MemberIndex, MemberSet, Peer, Time};
 use crate::message::Message;
 use crate::open_set::OpenSetView;
-use crate::peel_timer::PeelTimer;
 
 /// Upper bound on the time between two polls of a member.
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -33,7 +32,6 @@ pub struct Context {
     pub actions: Vec<Action>,
     /// Set in the entry group of a network with reserve cascades.
     pub open_set: Option<OpenSetView>,
-    pub(crate) peel_timer: PeelTimer,
     deadline: Time,
     stage_start_times: BTreeMap<BatchNumber, Time>,
     /// The time at which each member last sent wrong data.
@@ -51,7 +49,6 @@ impl Context {
             rng,
             actions: Vec::new(),
             open_set: None,
-            peel_timer: PeelTimer::default(),
             deadline,
             stage_start_times: BTreeMap::new(),
             misbehavior_times: BTreeMap::new(),

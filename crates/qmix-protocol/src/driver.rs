@@ -48,6 +48,8 @@ pub enum Input {
         id: RequestId,
         request: Request,
     },
+    /// The gateway has told this many more sources that it is overloaded, before they posted.
+    RefusedStatusChecks(u32),
     /// An [`Action::StoreBlob`] is durable.
     BlobStored(BlobId),
     /// An [`Action::StoreOutput`] is durable.
@@ -189,6 +191,8 @@ pub enum Event {
     Decided { batch: BatchNumber, view: u64 },
     /// The last height that an entry batch covers in each lane of `epoch`.
     LanesDecided { batch: BatchNumber, epoch: Epoch, lane_heights: Vec<u64> },
+    /// The entry member's [`crate::api::AdmissionLoad::admitted_rate`] when it decided `batch`.
+    Admitting { batch: BatchNumber, rate: u32 },
     /// The member accepted the batch certificate of its own group.
     Certified { batch: BatchNumber, epoch: Epoch, packet_count: u32, digest: Digest },
     /// The time that the member spent in one stage of a batch.
@@ -199,6 +203,6 @@ pub enum Event {
     Suspected { member: MemberIndex, reason: String },
     /// A condition that needs an operator's attention.
     Alarm { reason: String },
-    /// The cascade has started to deliver late, or to refuse tips for that reason.
+    /// The cascade has started to refuse tips that would be late, or the cause has changed.
     Late { reason: String },
 }

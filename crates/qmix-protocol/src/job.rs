@@ -124,7 +124,6 @@ pub enum MixingOutput {
     Peeled {
         batch: BatchNumber,
         slice: u8,
-        peeled_packet_count: usize,
         #[debug(skip)]
         result: RunResult,
     },

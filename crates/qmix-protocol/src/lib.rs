@@ -20,7 +20,6 @@ pub mod link_share;
 pub mod mailbox;
 pub mod open_set;
 pub mod packet_format;
-pub mod peel_timer;
 mod peer_blocklist;
 pub mod rate_limit;
 pub mod replies;

@@ -8,6 +8,7 @@ mod break_joins;
 mod censor;
 mod corrupt_mailbox;
 mod equivocate;
+mod false_measurements;
 mod false_report;
 mod false_timeout;
 mod flood;

@@ -11,7 +11,7 @@ use qmix_protocol::{Action, Input, Time};
 
 use super::adversary::{Adversary, Attack};
 use super::{
-    Controller, break_joins, censor, equivocate, false_timeout, flood, lock, replay, silent,
+    Controller, break_joins, censor, equivocate, false_measurements, false_timeout, flood, lock, replay, silent,
     slow_leader, stall, tamper, withhold,
 };
 use crate::scenario::FaultKind;
@@ -49,6 +49,8 @@ fn build_attack(kind: FaultKind, controller: &Arc<Controller>) -> Option<Box<dyn
         FaultKind::Tamper => Box::new(tamper::Tamper),
         FaultKind::Withhold => Box::<withhold::Withhold>::default(),
         FaultKind::BreakJoins => Box::new(break_joins::BreakJoins),
+        FaultKind::FeignSlow => Box::new(false_measurements::FalseMeasurements::Slow),
+        FaultKind::FeignFast => Box::new(false_measurements::FalseMeasurements::Fast),
         FaultKind::Silent => Box::new(silent::Silent),
         FaultKind::Stall => Box::new(stall::Stall::default()),
         FaultKind::Replay => Box::<replay::Replay>::default(),

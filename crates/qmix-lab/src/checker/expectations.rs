@@ -45,7 +45,7 @@ pub(super) fn check_report(scenario: &Scenario, report: &Report, violations: &mu
     let last_saved_second = report.timeline.iter().rfind(|row| row.saved > 0);
     let (min_saved_percent, min_throughput) = if expected.expects_saved_percent_miss {
         let min_rate = MIN_ADMITTED_FRACTION
-            * f64::from(scenario.parameters.admission_rate)
+            * f64::from(scenario.compute_expected_rate())
             * f64::from(scenario.topology.cascades);
         let min_count: f64 =
             rows.map(|row| min_rate.min(MIN_ADMITTED_FRACTION * row.offered as f64)).sum();

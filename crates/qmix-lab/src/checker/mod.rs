@@ -178,7 +178,6 @@ impl<'a> Checker<'a> {
             name: self.scenario.name.clone(),
             refusal_reasons: self.refusal_reasons,
             pending_reasons: self.pending_reasons,
-            admission_rate: self.scenario.parameters.admission_rate,
             measurements,
             ..Report::default()
         };

@@ -45,6 +45,7 @@ pub fn run_scenario(
     data_directory: Option<&Path>,
     history_path: Option<&Path>,
 ) -> Result<Report> {
+    scenario.network.ensure_real_links()?;
     let temporary_directory = tempfile::Builder::new().prefix("qmix-lab-").tempdir()?;
     let root = data_directory.unwrap_or(temporary_directory.path());
     super::ensure_empty(root)?;

@@ -297,6 +297,7 @@ pub(crate) fn collect_measurements<'a>(
     let group_count = scenario.topology.groups_per_cascade.into();
     let mut stages = vec![BTreeMap::<&String, Vec<f32>>::new(); group_count];
     let mut views = BTreeMap::<_, BTreeMap<_, u64>>::new();
+    let mut batch_rates = BTreeMap::<_, Vec<u32>>::new();
     let mut egress_totals = BTreeMap::<_, u64>::new();
     let (mut link_total, mut parity_total) = (0, 0);
     let mut resource_rows = vec![Vec::new(); group_count];
@@ -312,6 +313,9 @@ pub(crate) fn collect_measurements<'a>(
                     let group_views = views.entry((relay.cascade, relay.group)).or_default();
                     let highest_view = group_views.entry(batch).or_default();
                     *highest_view = view.max(*highest_view);
+                }
+                &RelayEvent::Admitting { batch, rate } => {
+                    batch_rates.entry((relay.cascade, batch)).or_default().push(rate)
                 }
                 RelayEvent::Stuck { .. } => {
                     *result.alarms.entry("a batch is stuck".into()).or_default() += 1
@@ -360,6 +364,13 @@ pub(crate) fn collect_measurements<'a>(
             _ => {}
         }
     }
+    let compute_median = |mut rates: Vec<u32>| {
+        rates.sort_unstable();
+        rates.get(rates.len() / 2).copied().unwrap_or(0)
+    };
+    let rates = Vec::from_iter(batch_rates.into_values().map(compute_median));
+    result.min_admission_rate = rates.iter().copied().min().unwrap_or(0);
+    result.admission_rate = compute_median(rates);
     let summarize_stage = |(stage, mut durations): (&String, Vec<f32>)| {
         (stage.clone(), Percentiles::compute(&mut durations))
     };

@@ -65,6 +65,7 @@ pub struct MachineArguments {
 pub fn run_machine(scenario: &Scenario, arguments: &MachineArguments) -> Result<()> {
     let &MachineArguments { ref machines, index, start_time, ref data, ref output, resume } =
         arguments;
+    scenario.network.ensure_real_links()?;
     let placement = Placement::load(scenario, machines)?;
     let machine_count = placement.machine_count;
     ensure!(

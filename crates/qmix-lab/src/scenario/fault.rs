@@ -73,6 +73,8 @@ pub enum FaultKind {
     DiskFull,
     SlowLeader,
     FalseTimeout,
+    FeignSlow,
+    FeignFast,
     Equivocate,
     Censor,
     Tamper,

@@ -6,6 +6,7 @@ mod network;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::ops::Range;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use qmix_crypto::{Digest, LayerLayout, MAX_TIP_BYTES, hash_bytes};
@@ -252,12 +253,15 @@ impl Scenario {
     pub fn parse(text: &str) -> Result<Self> {
         let mut scenario = Self { text: text.into(), ..toml::from_str(text)? };
         scenario.validate()?;
-        // A scenario may measure a rate above the derived one.
-        scenario.parameters.rate_override = 1;
         let table: toml::Table = toml::from_str(text)?;
-        if table.get("parameters").and_then(|table| table.get("admission_rate")).is_none() {
+        let has_rate =
+            table.get("parameters").and_then(|table| table.get("admission_rate")).is_some();
+        if !has_rate {
             scenario.parameters.admission_rate = scenario.derive_admission_rate()?;
         }
+        // A scenario may measure a rate above the derived one.
+        let has_bandwidth = scenario.network.find_min_declared_bandwidth_mbit().is_some();
+        scenario.parameters.rate_override = (has_rate || !has_bandwidth).into();
         Ok(scenario)
     }
 
@@ -268,6 +272,18 @@ impl Scenario {
         };
         let layout = LayerLayout::new(self.topology.fault_count())?;
         Ok(self.parameters.derive_admission_rate(layout, bandwidth_mbit.get()).max(1))
+    }
+
+    /// Returns the rate that a cascade should admit on the scenario's links while no member is slow.
+    pub fn compute_expected_rate(&self) -> u32 {
+        let Self { parameters, network, topology, .. } = self;
+        let delay = Duration::from_millis(network.delay_ms[0].midpoint(network.delay_ms[1]).into());
+        let mbit =
+            network.find_min_declared_bandwidth_mbit().filter(|_| parameters.rate_override == 0);
+        match (mbit, LayerLayout::new(topology.fault_count())) {
+            (Some(mbit), Ok(layout)) => parameters.derive_rate_at_delay(layout, mbit.get(), delay),
+            _ => parameters.admission_rate,
+        }
     }
 
     /// Identifies the file, which every machine must share.

@@ -18,6 +18,9 @@ const MIN_MTU: u16 = 1280;
 pub struct Network {
     /// Inclusive bounds of the one-way delay, which is drawn per link.
     pub delay_ms: [u32; 2],
+    /// In the simulator, member i of each group is at site i, and these one-way delays between the sites
+    /// replace the drawn ones. Row i has the delays to the sites before it.
+    pub site_delays_ms: Vec<Vec<u32>>,
     pub jitter_ms: u32,
     /// Cap per member, each way.
     pub bandwidth_mbit: Option<NonZeroU32>,
@@ -58,9 +61,17 @@ impl Network {
     }
 
     /// Returns the declared bandwidth of the slowest member, if the scenario states any.
-    pub(super) fn find_min_declared_bandwidth_mbit(&self) -> Option<NonZeroU32> {
+    pub fn find_min_declared_bandwidth_mbit(&self) -> Option<NonZeroU32> {
         let overrides = self.links.iter().map(|link| link.bandwidth_mbit);
         overrides.chain(self.declared_bandwidth_mbit.or(self.bandwidth_mbit)).min()
+    }
+
+    pub fn ensure_real_links(&self) -> Result<()> {
+        ensure!(
+            self.site_delays_ms.is_empty(),
+            "site_delays_ms needs the simulator; use `qmix-lab simulate`"
+        );
+        Ok(())
     }
 
     pub fn build_link_spec(&self, topology: &Topology) -> LinkSpec {
@@ -88,6 +99,11 @@ impl Network {
     pub(super) fn validate(&self, topology: &Topology) -> Result<()> {
         let Self { delay_ms, loss_percent, reorder_percent, reorder_delay_ms, .. } = self;
         ensure!(delay_ms.is_sorted(), "delay_ms {delay_ms:?} must ascend");
+        let row_lengths = Vec::from_iter(self.site_delays_ms.iter().map(Vec::len));
+        ensure!(
+            row_lengths.is_empty() || row_lengths.iter().copied().eq(0..topology.group_size.into()),
+            "the rows of site_delays_ms have the lengths {row_lengths:?}; expected 0 to group_size - 1"
+        );
         ensure!(
             (0.0..100.0).contains(loss_percent),
             "loss_percent {loss_percent} must be at least 0 and below 100"

@@ -42,7 +42,7 @@ impl Class {
             Message::Attestation(_) => Self::Attestation,
             Message::Transfer(_) if message.is_bulk() => Self::TransferData,
             Message::Transfer(_) => Self::TransferControl,
-            Message::Heartbeat(_) | Message::Status(_) => Self::Heartbeat,
+            Message::Heartbeat(_) | Message::Probe(_) | Message::Status(_) => Self::Heartbeat,
             Message::Handoff(message) => match **message {
                 handoff::Message::BatchSignature { .. } => Self::BatchSignature,
                 handoff::Message::BatchCertificate { .. } => Self::BatchCertificate,

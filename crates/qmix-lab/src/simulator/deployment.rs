@@ -37,7 +37,7 @@ impl Deployment {
     pub fn new(plan: &Plan) -> Self {
         let describe = |secret: &Arc<IdentitySecret>| RelayDescriptor {
             name: String::new(),
-            bandwidth_mbit: None,
+            bandwidth_mbit: plan.declared_bandwidth_mbit,
             identity: secret.get_public(),
             peer_address: String::new(),
             public_address: String::new(),

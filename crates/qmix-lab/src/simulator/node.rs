@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use qmix_protocol::api::MemberStatus;
 use qmix_protocol::blob::BlobId;
@@ -11,6 +12,8 @@ use qmix_protocol::{Input, Peer, Time};
 use super::disk::{BulkWrite, Disk, Step};
 use super::plan::Role;
 use crate::byzantine::Controller;
+
+const SCHEDULING_PERIOD: Duration = Duration::from_millis(100);
 
 /// Index into the list of nodes. Members come first, in order, then the second instances of twins.
 pub type NodeIndex = usize;
@@ -43,6 +46,10 @@ pub struct Node {
     /// A scenario's partition cuts the node off from clients until this time.
     pub partition_end: Time,
     pub slow_disk_end: Time,
+    /// The time that a scenario adds to each sync.
+    pub sync_duration: Duration,
+    /// The process runs for this part of every [`SCHEDULING_PERIOD`].
+    pub processor_share: f64,
     /// No write finishes before this time.
     pub full_disk_end: Time,
     /// The peers with which an instance of a twin exchanges messages; `None` is all.
@@ -64,6 +71,8 @@ impl Node {
             pause_end: Time::default(),
             partition_end: Time::default(),
             slow_disk_end: Time::default(),
+            sync_duration: Duration::ZERO,
+            processor_share: 1.0,
             full_disk_end: Time::default(),
             reachable_peers: None,
         }
@@ -82,6 +91,14 @@ impl Node {
     /// Colluders can assemble a certificate before any honest member, and serve it to no newsroom.
     pub fn is_serving_newsrooms(&self, now: Time) -> bool {
         self.is_following_protocol() && now >= self.partition_end
+    }
+
+    /// Returns the first time from `time` on at which the process runs.
+    pub fn find_running_time(&self, time: Time) -> Time {
+        let time = time.max(self.pause_end);
+        let phase = Duration::from_nanos((time.0.as_nanos() % SCHEDULING_PERIOD.as_nanos()) as u64);
+        let is_running = phase < SCHEDULING_PERIOD.mul_f64(self.processor_share);
+        if is_running { time } else { time + (SCHEDULING_PERIOD - phase) }
     }
 
     pub fn can_reach(&self, peer: Peer) -> bool {

@@ -104,6 +104,8 @@ pub struct Plan {
     pub hardware: Option<Specification>,
     /// The link of each node, if `hardware` is set.
     pub bandwidths_mbit: Vec<NonZeroU32>,
+    /// What the descriptors state.
+    pub declared_bandwidth_mbit: Option<NonZeroU32>,
     /// From this time on, links work and only members with a role fail.
     pub heal_time: Time,
     /// The run also requires this many epochs to start after healing, which takes new keys.

@@ -240,7 +240,7 @@ impl World {
     /// Schedules a poll for the first multiple of the poll interval after `time`.
     pub fn schedule_poll(&mut self, node: NodeIndex, time: Time) {
         let interval = self.plan.poll_interval;
-        let time = time.max(self.nodes[node].pause_end);
+        let time = self.nodes[node].find_running_time(time);
         let time = Time(interval * (time.0.as_nanos() / interval.as_nanos() + 1) as u32);
         let process = self.get_process(node);
         if time < process.next_poll {
@@ -297,6 +297,7 @@ impl World {
     fn draw_disk_time(&mut self, node: NodeIndex) -> Time {
         let is_slow = self.now < self.nodes[node].slow_disk_end;
         self.now.max(self.nodes[node].full_disk_end)
+            + self.nodes[node].sync_duration
             + draw_duration(&mut self.rng, if is_slow { 1..700 } else { 1..10 })
     }
 
@@ -358,7 +359,9 @@ impl World {
         };
         let time = match (&self.hardware, &write) {
             (Some(hardware), BulkWrite::Blob(_, blob) | BulkWrite::Output(_, blob)) => {
-                let duration = hardware.get_write_duration(blob.byte_count());
+                // A relay syncs the file and then its directory.
+                let duration =
+                    hardware.get_write_duration(blob.byte_count()) + self.nodes[node].sync_duration;
                 self.draw_disk_time(node) + duration
             }
             _ => self.draw_disk_time(node),

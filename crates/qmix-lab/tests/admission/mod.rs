@@ -14,6 +14,9 @@ use qmix_protocol::directory::capacity::PacketWork;
 
 use super::format_fault;
 
+mod measured_delays;
+mod slow_members;
+
 /// With these members silent, the rest have the most joins in sequence.
 const SILENT_PAIR: &str = "[2, 6]";
 /// These members lead consecutive views, and leave the rest as many joins in sequence.
@@ -30,8 +33,14 @@ fn run_cascade(text: &str, kinds: &[&str], members: &str, scale: u32) -> (Report
     let faults = kinds.iter().map(|kind| format_fault(kind, members, "at_seconds = 0"));
     let faults = String::from_iter(faults);
     let text = format!("name = 'test'\nseed = 1\nnetwork.delay_ms = [50, 300]\n{text}\n{faults}");
-    let specification = Specification { scale: scale.try_into().unwrap(), ..Default::default() };
-    let scenario = Scenario::parse(&text).unwrap();
+    run_with_history(
+        &text,
+        Specification { scale: scale.try_into().unwrap(), ..Default::default() },
+    )
+}
+
+fn run_with_history(text: &str, specification: Specification) -> (Report, Vec<SavedTip>) {
+    let scenario = Scenario::parse(text).unwrap();
     let file = tempfile::NamedTempFile::new().unwrap();
     let history = HistoryWriter::create(file.path()).unwrap();
     let report = run_scenario(&scenario, specification, Some(history), false).unwrap();
@@ -66,6 +75,10 @@ fn compute_tip_capacity(bandwidth_mbit: u32) -> f64 {
     work.compute_link_capacity(bandwidth_mbit) - cover_rate
 }
 
+fn has_alarm(report: &Report, text: &str) -> bool {
+    report.measurements.alarms.keys().any(|alarm| alarm.contains(text))
+}
+
 fn assert_only_late_tips(report: &Report) {
     assert!(report.violations.iter().all(|item| item.kind == ViolationKind::Late), "{report}");
 }
@@ -94,7 +107,7 @@ fn ramp_is_not_refused_with_two_flooding_lanes() {
 #[test]
 fn overload_of_links_with_their_true_bandwidth_keeps_90_percent_in_time() {
     // The manual's figure, so that a lower derived rate fails the test.
-    let rate = 503.0;
+    let rate = 1250.0;
     let text = format!(
         "duration_seconds = 100\ntraffic.rate = [[0, {}]]\nnetwork.bandwidth_mbit = 400",
         2.0 * compute_tip_capacity(400)
@@ -105,36 +118,18 @@ fn overload_of_links_with_their_true_bandwidth_keeps_90_percent_in_time() {
 }
 
 /// The rate is set, because these links would carry the highest derived one.
-static FALSE_BANDWIDTH_RUN: LazyLock<(Report, Vec<SavedTip>)> = LazyLock::new(|| {
+#[test]
+fn overload_of_links_with_a_false_bandwidth_keeps_90_percent_in_time() {
+    let capacity = compute_tip_capacity(400);
     let text = format!(
         "duration_seconds = 170\ntraffic.rate = [[0, {}]]\n\
          network.bandwidth_mbit = 400\nnetwork.declared_bandwidth_mbit = 10000\n\
          parameters.admission_rate = 2528",
-        2.0 * compute_tip_capacity(400)
+        2.0 * capacity
     );
-    run_cascade(&text, &["silent"], SILENT_PAIR, 200)
-});
-
-#[test]
-#[should_panic(expected = "a tip that was saved before the false bandwidth showed is late")]
-fn known_issue_overload_of_links_with_a_false_bandwidth_makes_no_saved_tip_late() {
-    let (report, _) = &*FALSE_BANDWIDTH_RUN;
-    assert!(
-        report.passed,
-        "a tip that was saved before the false bandwidth showed is late: {report}"
-    );
-}
-
-/// Only a late batch shows that the descriptors are false, so the tips before it are late too.
-#[test]
-fn overload_of_links_with_a_false_bandwidth_keeps_90_percent_in_time() {
-    let capacity = compute_tip_capacity(400);
-    let (report, tips) = &*FALSE_BANDWIDTH_RUN;
-    assert_only_late_tips(report);
-    assert!(report.measurements.alarms.keys().any(|text| text.contains("limits new tips")));
-    let late_tips = tips.iter().filter(|tip| tip.delivery_time - tip.receipt_time > 30.0);
-    let last_receipt_time = late_tips.map(|tip| tip.receipt_time).fold(0.0, f64::max);
-    assert!(last_receipt_time < 50.0, "a tip that was saved at {last_receipt_time} s is late");
+    let (report, tips) = &run_cascade(&text, &["silent"], SILENT_PAIR, 200);
+    assert!(report.passed, "{report}");
+    assert!(has_alarm(report, "limits new tips") && has_alarm(report, "have a slow link"));
     let saved_rate = measure_saved_rate(tips, 90.0..170.0);
     assert!(saved_rate > 0.9 * capacity, "{saved_rate} of {capacity} tips/s");
     for start in (90..170).step_by(10).map(f64::from) {
@@ -144,15 +139,12 @@ fn overload_of_links_with_a_false_bandwidth_keeps_90_percent_in_time() {
 }
 
 #[test]
-fn late_batches_of_mostly_cover_cause_an_alarm_and_no_refusal() {
+fn links_that_are_too_slow_for_the_cover_cause_refusals_and_lose_no_tip() {
     let text = "duration_seconds = 70\ntraffic.rate = [[0, 100]]\n\
                 network.bandwidth_mbit = 60\nnetwork.declared_bandwidth_mbit = 1000";
     let (report, _) = run_cascade(text, &["silent"], SILENT_PAIR, 100);
     assert_only_late_tips(&report);
-    assert!(report.delivery_seconds.max > 30.0, "{report}");
-    assert_eq!(report.tips.saved, report.tips.offered, "{report}");
-    let alarms = Vec::from_iter(report.measurements.alarms.keys());
-    assert!(matches!(alarms[..], [text] if text.contains("delivers late")), "{alarms:?}");
+    assert!(report.tips.refused > 0 && has_alarm(&report, "refuses all tips"), "{report}");
 }
 
 /// The processors carry about two thirds of a load that is below the rate.
@@ -184,7 +176,7 @@ fn saturated_processors_make_no_saved_tip_late() {
     let report = run_saturated_cascade("");
     assert_90_percent_of_the_lowest_limit_saved(&report);
     assert!(report.passed && report.tips.refused > 0, "{report}");
-    assert!(report.measurements.alarms.keys().any(|text| text.contains("processors")));
+    assert!(has_alarm(&report, "have a slow processor"));
 }
 
 #[test]

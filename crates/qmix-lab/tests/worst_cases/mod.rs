@@ -36,7 +36,7 @@ fn verify_deadline_and_saved_fraction(
     let specification =
         Specification { scale: scale.try_into().unwrap(), path_mbit, ..Default::default() };
     let report = run_scenario(scenario, specification, None, false).unwrap();
-    let admitted_count = f64::from(scenario.parameters.admission_rate) * scenario.duration_seconds;
+    let admitted_count = f64::from(scenario.compute_expected_rate()) * scenario.duration_seconds;
     let min_saved_count = min_fraction * admitted_count.min(report.tips.offered as f64);
     assert!(report.passed && report.tips.saved as f64 >= min_saved_count, "{report}");
     report
@@ -45,7 +45,7 @@ fn verify_deadline_and_saved_fraction(
 /// Runs the scenario `text` with a load of 88% of its rate instead of `load`. A run that saves under
 /// 85% fails with a message that no known issue expects.
 fn run_below_the_rate(text: &str, load: u32, scale: u32) -> Report {
-    let rate = Scenario::parse(text).unwrap().parameters.admission_rate;
+    let rate = Scenario::parse(text).unwrap().compute_expected_rate();
     let text = text.replace(&format!("[[0, {load}]]"), &format!("[[0, {}]]", rate * 88 / 100));
     verify_deadline_and_saved_fraction(&Scenario::parse(&text).unwrap(), scale, 0.85)
 }

@@ -1,5 +1,7 @@
-//! Derives a cascade's `admission_rate` from the bandwidth of its slowest member. A packet costs a
-//! member the same bytes whichever members fail, so no relay measures anything at run time.
+//! Derives a cascade's rate from the stated bandwidth of its slowest member, and from the link delay that
+//! its members measure. A packet costs a member the same bytes whichever members fail.
+
+use std::time::Duration;
 
 use qmix_crypto::LayerLayout;
 use qmix_crypto::packet::MIXED_PACKET_BYTES;
@@ -16,25 +18,42 @@ const MIN_ADMITTED_COVER_FRACTION: f64 = 0.1;
 /// A batch is full, and waits no longer, once its lanes have this multiple of its cover.
 pub(crate) const FULL_BATCH_COVER_MULTIPLE: f64 = 2.0;
 
-/// A load at which a cascade has kept the deadline under attack. See `journal/default-rate.md`.
-struct LinkUsage {
-    /// The reserve, in multiples of the cover's rate.
-    reserved_cover_multiple: f64,
-    /// The part of the slowest link, less the reserve, that all lanes may take together. A batch
-    /// crosses about 30 links in sequence, so its transfers must take much less than the batch interval.
-    max_utilization: f64,
-    /// More bandwidth raises the rate no further. Under attack, larger batches miss the deadline on
-    /// links of any speed.
-    max_bandwidth_mbit: u32,
-}
+/// The longest one-way delay of a working link.
+pub const MAX_LINK_DELAY: Duration = Duration::from_millis(300);
+/// Up to this measured delay, a cascade admits its highest rate. Links of 50 to 300 ms measure about
+/// 140 ms, and 200 ms if two cheaters per group feign long ones.
+pub const NEAR_LINK_DELAY: Duration = Duration::from_millis(240);
 
-/// Holds for every group size and `layer_order`.
-const BASE_USAGE: LinkUsage =
-    LinkUsage { reserved_cover_multiple: 2.14, max_utilization: 0.392, max_bandwidth_mbit: 700 };
-/// Holds for groups of 7 with `layer_order` 3. It gives the higher rate above 400 Mbit/s, where a
-/// batch has enough slices to keep the paths of all joins busy at once.
-const ORDER_3_USAGE: LinkUsage =
-    LinkUsage { reserved_cover_multiple: 4.23, max_utilization: 0.583, max_bandwidth_mbit: 1000 };
+/// The packets per second at which groups of 7 with `layer_order` 3 keep the deadline under attack. The
+/// columns are the slowest member's Mbit/s, the rate up to [`NEAR_LINK_DELAY`], and the rate at
+/// [`MAX_LINK_DELAY`]. The rate is linear between them. See `journal/measured-delays.md`.
+const RATE_TABLE: [[f64; 3]; 5] = [
+    [100.0, 0.0, 0.0],
+    [200.0, 470.0, 166.0],
+    [400.0, 1250.0, 503.0],
+    [1000.0, 3600.0, 2006.0],
+    [2400.0, 5150.0, 2006.0],
+];
+
+/// Groups of 4 and earlier orders were measured only at [`MAX_LINK_DELAY`]. They reserve this multiple of the
+/// cover's rate, and their lanes may take this part of the remaining link, of which at most this much counts.
+const BASE_RESERVED_COVER_MULTIPLE: f64 = 2.14;
+const BASE_MAX_UTILIZATION: f64 = 0.392;
+const BASE_MAX_BANDWIDTH_MBIT: u32 = 700;
+
+/// Interpolates [`RATE_TABLE`].
+fn look_up_rate(bandwidth_mbit: f64, link_delay: Duration) -> f64 {
+    let far_weight = (link_delay.saturating_sub(NEAR_LINK_DELAY))
+        .div_duration_f64(MAX_LINK_DELAY - NEAR_LINK_DELAY)
+        .min(1.0);
+    let get_rate =
+        |[_, near_rate, far_rate]: [f64; 3]| near_rate + far_weight * (far_rate - near_rate);
+    let compute_increase = |rows: &[[f64; 3]]| {
+        let weight = (bandwidth_mbit - rows[0][0]) / (rows[1][0] - rows[0][0]);
+        weight.clamp(0.0, 1.0) * (get_rate(rows[1]) - get_rate(rows[0]))
+    };
+    RATE_TABLE.windows(2).map(compute_increase).sum()
+}
 
 /// Returns the bytes of messages per second that a link of `bandwidth_mbit` carries.
 pub fn compute_payload_rate(bandwidth_mbit: u32) -> f64 {
@@ -93,34 +112,55 @@ impl Parameters {
     }
 
     /// Returns the highest `admission_rate` that links of `bandwidth_mbit` carry in time while f
-    /// lanes flood. It is 0 if the cover alone exceeds the usable capacity.
+    /// lanes flood, if their delays are short. It is 0 if the cover alone exceeds the usable capacity.
     pub fn derive_admission_rate(&self, layout: LayerLayout, bandwidth_mbit: u32) -> u32 {
-        let quorum_fraction = (2 * layout.fault_count() + 1) as f64 / layout.member_count() as f64;
-        let compute_rate = |usage: LinkUsage| {
+        self.derive_rate_at_delay(layout, bandwidth_mbit, Duration::ZERO)
+    }
+
+    /// Like [`Self::derive_admission_rate`], for links with a mean one-way delay of `link_delay`.
+    pub fn derive_rate_at_delay(
+        &self,
+        layout: LayerLayout,
+        bandwidth_mbit: u32,
+        link_delay: Duration,
+    ) -> u32 {
+        let scale = f64::from(self.simulation_scale.max(1));
+        let cover_rate = scale * self.compute_cover_rate();
+        let rate = if (layout.fault_count(), self.layer_order) == (2, 3) {
+            // The default cover takes the bandwidth of the table's first row.
+            let excess_cover = cover_rate / Self::default().compute_cover_rate() - 1.0;
+            look_up_rate(f64::from(bandwidth_mbit) - excess_cover * RATE_TABLE[0][0], link_delay)
+                .round()
+        } else {
+            let quorum_fraction =
+                (2 * layout.fault_count() + 1) as f64 / layout.member_count() as f64;
             let capacity = PacketWork::new(layout)
-                .compute_link_capacity(bandwidth_mbit.min(usage.max_bandwidth_mbit));
-            let reserve = usage.reserved_cover_multiple * self.compute_cover_rate();
-            (usage.max_utilization * (capacity - reserve) * quorum_fraction) as u32
+                .compute_link_capacity(bandwidth_mbit.min(BASE_MAX_BANDWIDTH_MBIT));
+            let reserve = BASE_RESERVED_COVER_MULTIPLE * cover_rate;
+            BASE_MAX_UTILIZATION * (capacity - reserve) * quorum_fraction
         };
-        match (layout.fault_count(), self.layer_order) {
-            (2, 3) => compute_rate(BASE_USAGE).max(compute_rate(ORDER_3_USAGE)),
-            _ => compute_rate(BASE_USAGE),
-        }
+        (rate / scale) as u32
     }
 }
 
 impl Cascade {
-    /// Returns the rate that the entry members apply: `admission_rate`, or the derived rate of the
-    /// lowest stated bandwidth if that is lower. An earlier release has derived a higher one.
-    /// With `rate_override`, it is always `admission_rate`.
+    /// Returns the highest rate that the entry members apply, which is that of short links.
     pub fn compute_admitted_rate(&self, layout: LayerLayout) -> u32 {
+        self.compute_rate_at_delay(layout, Duration::ZERO)
+    }
+
+    /// Returns `admission_rate`, or the derived rate of the lowest stated bandwidth and `link_delay` if that
+    /// is lower. With `rate_override`, it is always `admission_rate`.
+    pub fn compute_rate_at_delay(&self, layout: LayerLayout, link_delay: Duration) -> u32 {
         let parameters = &self.parameters;
         let min_rate =
             (MIN_ADMITTED_COVER_FRACTION * parameters.compute_cover_rate()).ceil() as u32;
         let min_bandwidth_mbit = self.iter_members().filter_map(|relay| relay.bandwidth_mbit).min();
         min_bandwidth_mbit
             .filter(|_| parameters.rate_override == 0)
-            .map(|mbit| parameters.derive_admission_rate(layout, mbit.get()).max(min_rate))
+            .map(|mbit| {
+                parameters.derive_rate_at_delay(layout, mbit.get(), link_delay).max(min_rate)
+            })
             .map_or(parameters.admission_rate, |rate| rate.min(parameters.admission_rate))
     }
 }
@@ -152,13 +192,20 @@ mod tests {
 
     #[test]
     fn derived_rates_are_those_of_the_documentation() {
-        let list_rates = |layer_order| {
+        let list_rates = |layer_order, delay_ms| {
             let parameters = Parameters { layer_order, ..Parameters::default() };
             let layout = LayerLayout::with_order(2, layer_order).unwrap();
-            [50, MIN_BANDWIDTH_MBIT, 400, 700, 1000, 2500]
-                .map(|mbit| parameters.derive_admission_rate(layout, mbit))
+            [50, MIN_BANDWIDTH_MBIT, 400, 700, 1000, 2500].map(|mbit| {
+                parameters.derive_rate_at_delay(layout, mbit, Duration::from_millis(delay_ms))
+            })
         };
-        assert_eq!(list_rates(Parameters::default().layer_order), [0, 166, 503, 1253, 2006, 2006]);
-        assert_eq!([1, 2].map(list_rates), [[0, 166, 503, 1010, 1010, 1010]; 2]);
+        let order = Parameters::default().layer_order;
+        assert_eq!([0, 240].map(|ms| list_rates(order, ms)), [[0, 470, 1250, 2425, 3600, 5150]; 2]);
+        assert_eq!(list_rates(order, 270)[4], 2803);
+        assert_eq!(
+            [300, 900].map(|ms| list_rates(order, ms)),
+            [[0, 166, 503, 1255, 2006, 2006]; 2]
+        );
+        assert_eq!([1, 2].map(|order| list_rates(order, 0)), [[0, 166, 503, 1010, 1010, 1010]; 2]);
     }
 }

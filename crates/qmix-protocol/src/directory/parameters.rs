@@ -51,6 +51,11 @@ pub struct Parameters {
     /// Selects the plan of [`LayerLayout::with_order`].
     #[borsh(skip)]
     pub layer_order: u32,
+    /// In the lab's timed simulator, one packet stands for this many. No file has this field, so it is 0
+    /// everywhere else.
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub simulation_scale: u32,
 }
 
 impl Default for Parameters {
@@ -71,6 +76,7 @@ impl Default for Parameters {
             page_interval_ms: 1250,
             proxy_page_interval_ms: 800,
             layer_order: LayerLayout::LATEST_ORDER,
+            simulation_scale: 0,
         }
     }
 }

@@ -45,7 +45,7 @@ use self::inclusion::InclusionQueries;
 use self::lanes::{Lanes, Phase, respond_to_submit};
 use self::retention::Retention;
 use self::submission_policy::SubmissionPolicy;
-use crate::api::{MemberStatus, Request};
+use crate::api::{AdmissionLoad, MemberStatus, RefusalReason, Request, SubmitResponse};
 use crate::blob::{Blob, BlobId};
 use crate::certificate::BatchPosition;
 use crate::context::Context;
@@ -151,6 +151,20 @@ impl Entry {
         self.admission.progress.is_lane_stopped
     }
 
+    /// Returns the packets per second that this member's controller allows each lane.
+    pub fn get_proposed_lane_rate(&self) -> f64 {
+        self.admission.proposed_rate
+    }
+
+    pub fn compute_load(&self, context: &Context) -> AdmissionLoad {
+        self.admission.compute_load(context)
+    }
+
+    /// Counts sources that the gateway has refused because of an overload, before they posted.
+    pub fn record_refusals(&mut self, source_count: u32) {
+        self.admission.record_refusals(source_count);
+    }
+
     pub fn get_activation_version(&self) -> u64 {
         self.activity.activation_version
     }
@@ -163,9 +177,14 @@ impl Entry {
         self.record_transitions(context, view);
         self.epoch_timer.age.poll(context, self.open.epoch);
         self.poll_collecting_batch(context, view);
-        self.admission.poll(context, view, self.lanes.has_waiting_packets(), |lane| {
-            self.lanes.count_unbatched_packets(lane)
-        });
+        let has_reported = self.reporters.contains(context.own_index());
+        self.admission.poll(
+            context,
+            view,
+            self.lanes.has_waiting_packets(),
+            has_reported,
+            |lane| self.lanes.count_unbatched_packets(lane),
+        );
         let own_height = self.lanes.get_open_epoch().find_awaiting_height();
         self.admission
             .progress
@@ -394,6 +413,10 @@ impl Entry {
                 let policy = self.submission_policy();
                 if let Some(response) = policy.find_rejection(context.now, view, epoch, stamp_level)
                 {
+                    if matches!(&response, SubmitResponse::Refused(refusal) if refusal.reason == RefusalReason::Overloaded)
+                    {
+                        self.admission.record_refusals(1);
+                    }
                     return respond_to_submit(context, id, response);
                 }
                 self.admission.record_packet();
@@ -457,7 +480,7 @@ impl Entry {
             is_activating: activity.is_activating(),
             is_required: activity.stage.is_ending()
                 || is_flagged
-                || (is_requested && !admission.is_congested()),
+                || admission.is_cover_batch_due(is_requested),
         };
         let is_due = other_report_count > context.committee().fault_count()
             || (is_format_1 && (is_flagged || activity.stage.is_ending()))
@@ -552,6 +575,10 @@ impl Entry {
             self.batch_timer.expect_loaded_last_batch();
         }
         self.admission.handle_decision(number, packet_counts);
+        context.emit(Event::Admitting {
+            batch: number,
+            rate: self.compute_load(context).admitted_rate,
+        });
         self.batches.push(position, content);
         self.open_batch(context, number.next(), ledger);
     }
@@ -574,11 +601,6 @@ impl Entry {
     /// Returns the packets of the next decided batch once all of them are fsynced.
     pub fn pop_input(&mut self) -> Option<(BatchNumber, Vec<Bytes>)> {
         self.batches.pop_input(&self.lanes, &self.cover_blocks)
-    }
-
-    /// The group has certified the outputs of all batches below `batch`.
-    pub fn set_first_unmixed_batch(&mut self, batch: BatchNumber) {
-        self.admission.set_first_unmixed_batch(batch);
     }
 
     /// Deletes the data of every batch up to `batch`.

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::api::{EpochKeys, RefusalReason};
 use crate::filter::EpochHashes;
 use crate::ids::{BatchNumber, Epoch, MemberSet};
+use crate::message::heartbeat::GroupHealth;
 
 #[derive(Debug)]
 pub struct View<'a> {
@@ -22,8 +24,13 @@ pub struct View<'a> {
     pub is_batch_requested: bool,
     /// The batches that wait for the agreement of the slowest later group.
     pub undecided_batch_count: u8,
-    /// The time for one layer of one packet in the slowest group, or 0 if all keep up.
-    pub peel_nanoseconds: u32,
+    /// Entry group first. The list is empty before the first heartbeat.
+    pub groups: Vec<GroupHealth>,
+    /// The mean one-way delay within the groups.
+    pub link_delay: Duration,
+    /// The (f+1)-th lowest and the (f+1)-th highest rate that the members propose for a lane, if a
+    /// quorum proposes one.
+    pub lane_rate_bounds: Option<(f64, f64)>,
     /// The other entry members that are recovering, and need a new epoch.
     pub abstaining_members: MemberSet,
     /// The members whose lanes take packets only in a new epoch, including this one.

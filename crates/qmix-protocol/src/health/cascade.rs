@@ -95,7 +95,7 @@ impl Health {
             unavailable: self.evaluate_group(context, context.committee()),
             delivered_batch: self.own.state.retired_batch,
             undecided_batch_count: self.own.state.undecided_batch_count,
-            peel_nanoseconds: self.find_honest_lower_bound(context, |state| state.peel_nanoseconds),
+            groups: self.evaluate_groups(context),
             is_batch_requested: own_group.any(|heartbeat| heartbeat.state.is_abstaining),
         };
         if let Some(downstream) = context.downstream() {
@@ -115,9 +115,6 @@ impl Health {
             health.undecided_batch_count = health
                 .undecided_batch_count
                 .max(select_honest_lower_bound(downstream.fault_count(), undecided_counts));
-            let peel_nanoseconds = views.clone().map(|view| view.peel_nanoseconds);
-            health.peel_nanoseconds = (health.peel_nanoseconds)
-                .max(select_honest_lower_bound(downstream.fault_count(), peel_nanoseconds));
             health.is_batch_requested |= select_honest_lower_bound(
                 downstream.fault_count(),
                 views.map(|view| view.is_batch_requested),

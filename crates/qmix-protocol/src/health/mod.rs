@@ -2,12 +2,19 @@
 //! status shows. Neither safety nor the path of a batch depends on this module.
 
 mod cascade;
+mod groups;
+mod link_delays;
+mod resources;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-pub use crate::message::heartbeat::{CascadeHealth, Heartbeat, OwnState};
+pub use crate::message::heartbeat::{
+    CascadeHealth, GroupHealth, Heartbeat, OwnState, Probe, Resource,
+};
+pub use link_delays::LinkDelays;
+pub use resources::{MAX_PEELING_UTILIZATION, ResourceMonitor};
 
 use crate::committee::{Committee, select_honest_lower_bound};
 use crate::context::Context;
@@ -112,6 +119,7 @@ impl Health {
         self.record_activity(context.now);
         let is_heartbeat_due = context.is_due(self.next_heartbeat)
             || state.is_disk_stalled != self.own.state.is_disk_stalled;
+        self.is_outdated |= state.certified_batch != self.own.state.certified_batch;
         if !std::mem::take(&mut self.is_outdated) && !is_heartbeat_due {
             return;
         }
@@ -130,12 +138,15 @@ impl Health {
         }
         self.own.state = state;
         let cascade = self.evaluate_cascade(context);
-        let has_delivered = cascade.delivered_batch > self.own.cascade.delivered_batch;
+        // The entry times each group by these messages.
+        let has_advanced = cascade.delivered_batch > self.own.cascade.delivered_batch
+            || (cascade.groups.iter().zip(&self.own.cascade.groups))
+                .any(|(new, old)| new.certified_batch > old.certified_batch);
         self.own.cascade = cascade;
         if previous_flags != get_flags(&self.own) {
             self.next_heartbeat = self.next_heartbeat.min(self.next_early_heartbeat);
         }
-        if context.is_due(self.next_heartbeat) || is_heartbeat_due || has_delivered {
+        if context.is_due(self.next_heartbeat) || is_heartbeat_due || has_advanced {
             self.next_heartbeat = context.now + HEARTBEAT_INTERVAL;
             context.is_due(self.next_heartbeat);
             if self.sent.take_if(|sent| *sent == self.own).is_some() {

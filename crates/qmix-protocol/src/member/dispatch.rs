@@ -48,7 +48,9 @@ impl RunningMember {
     }
 
     pub fn handle_input(&mut self, context: &mut Context, input: Input) {
+        self.resources.observe_input(context, &input);
         match (input, &mut self.entry) {
+            (Input::RefusedStatusChecks(count), Some(entry)) => entry.record_refusals(count),
             (Input::Message { from, message }, _) => self.handle_message(context, from, message),
             (Input::Connected(peer), _) => {
                 self.transfers.handle_lost_connection(peer);
@@ -137,6 +139,7 @@ impl RunningMember {
                 let proof = self.agreement.get_latest_proof();
                 self.watermarks.handle_message(context, from.member, message, proof);
             }
+            Message::Probe(probe) => self.link_delays.handle_probe(context, from.member, probe),
             Message::Repair(message) => self.repair.handle_message(context, from.member, message),
             Message::Opening(signed) => self.opening.handle_signature(context, from.member, signed),
             Message::Attestation(message) => {

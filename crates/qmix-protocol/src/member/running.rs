@@ -12,7 +12,7 @@ use crate::driver::{DiskState, RecordError, Table};
 use crate::entry::opening::EpochOpening;
 use crate::entry::{self, Entry};
 use crate::handoff::{ACCEPTANCE_WINDOW, Acceptor, CatchUp, Certifier, VerifiedCheckpoint};
-use crate::health::{Health, OwnState};
+use crate::health::{Health, LinkDelays, OwnState, ResourceMonitor};
 use crate::ids::{BatchNumber, MemberSet, Peer, Time};
 use crate::keys::Keys;
 use crate::ledger::Ledger;
@@ -43,6 +43,8 @@ pub struct RunningMember {
     pub repair: Repair,
     pub required_batches: RequiredBatches,
     pub health: Health,
+    pub link_delays: LinkDelays,
+    pub resources: ResourceMonitor,
     /// The peers whose handoff messages are ignored.
     pub peer_blocklist: PeerBlocklist,
     pub catch_up: CatchUp,
@@ -74,7 +76,9 @@ pub fn build_entry_view<'a>(
         reachable_members: reachable_members.union(MemberSet::of(context.own_index())),
         delivered_batch: health.cascade().delivered_batch,
         undecided_batch_count: health.cascade().undecided_batch_count,
-        peel_nanoseconds: health.cascade().peel_nanoseconds,
+        groups: health.cascade().groups.clone(),
+        link_delay: health.compute_link_delay(),
+        lane_rate_bounds: health.find_lane_rate_bounds(context),
         is_batch_requested: health.cascade().is_batch_requested,
         abstaining_members,
         stopped_lane_count: health.count_stopped_lanes(context),
@@ -123,6 +127,8 @@ impl RunningMember {
             transfers: Transfers::default(),
             repair: Repair::new(disk),
             health: Health::default(),
+            link_delays: LinkDelays::default(),
+            resources: ResourceMonitor::default(),
             peer_blocklist: PeerBlocklist::default(),
             catch_up: CatchUp::default(),
             watchdog: Watchdog::default(),
@@ -233,8 +239,15 @@ impl RunningMember {
             undecided_batch_count: self.acceptor.count_accepted_from(self.ledger.next_batch),
             first_retained_epoch: self.mixer.history.hashes.first_retained_epoch,
             activation_version: self.entry.as_ref().map_or(0, Entry::get_activation_version),
-            peel_nanoseconds: context.peel_timer.compute_peel_nanoseconds(&context.config),
+            certified_batch: BatchNumber(self.certifier.find_first_uncertified_batch().0 - 1),
+            link_delay_ms: self.link_delays.get_delay_ms(),
+            lane_rate_millihertz: (self.entry.as_ref())
+                .map(|entry| (entry.get_proposed_lane_rate() * 1e3).round() as u64),
+            slow_resource: self.resources.get_slow_resource(),
+            packet_nanoseconds: self.resources.compute_packet_nanoseconds(&context.config),
+            write_ms: self.resources.get_write_ms(),
         };
+        self.link_delays.poll(context);
         self.health.poll(context, state);
         (self.transfers)
             .retain_silent_members(self.health.select_members(context.own_group(), |_| true));
@@ -248,7 +261,6 @@ impl RunningMember {
         self.acceptor.poll(context, self.ledger.next_batch);
         if let Some(entry) = &mut self.entry {
             let view = build_entry_view(context, &self.keys, &self.mixer, &self.health);
-            entry.set_first_unmixed_batch(self.certifier.find_first_uncertified_batch());
             entry.poll(context, &view);
             if let Some(epoch) = entry.get_opening_epoch() {
                 self.opening.poll(context, epoch);
@@ -271,6 +283,7 @@ impl RunningMember {
         }
         self.update_required_batches(context);
         self.watermarks.stamp_actions(context, self.ledger.next_batch);
+        self.resources.observe_actions(context.now, &context.actions);
         // Each module may have enabled one that was polled before it.
         if !context.actions.is_empty() {
             context.request_poll();
@@ -373,6 +386,7 @@ impl RunningMember {
         if let Some(entry) = &self.entry {
             let view = build_entry_view(context, &self.keys, &self.mixer, &self.health);
             entry.update_status(now, &view, status);
+            status.load = Some(entry.compute_load(context));
             let proof = status.submission_epoch.and_then(|epoch| self.opening.proofs.get(&epoch));
             status.opening_proof = proof.cloned();
         }

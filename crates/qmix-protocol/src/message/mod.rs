@@ -31,6 +31,7 @@ pub enum Message {
     Transfer(transfer::Message),
     Handoff(Box<handoff::Message>),
     Heartbeat(heartbeat::Heartbeat),
+    Probe(heartbeat::Probe),
     /// Asks the receiver to resend: the sender may have dropped its messages, as it does at start.
     Resynchronize,
     Repair(repair::Message),

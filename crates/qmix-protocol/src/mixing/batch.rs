@@ -122,11 +122,9 @@ impl Batch {
                 byte_count: secrets.len() * count_bytes(&packets),
                 ..Work::default()
             };
-            context.peel_timer.start_job(context.now);
             context.run_job(batch.0, work, move |_| {
                 let result = compute_run(layout, own_index, mode, &secrets, &packets);
-                let peeled_packet_count = work.peeled_packet_count;
-                JobOutput::Peeled { batch, slice, peeled_packet_count, result }.into()
+                JobOutput::Peeled { batch, slice, result }.into()
             });
             false
         });

@@ -126,8 +126,7 @@ impl Mixer {
                     context.finish_stage(number, "filter");
                 }
             }
-            JobOutput::Peeled { batch: number, slice, peeled_packet_count, result } => {
-                context.peel_timer.finish_job(context.now, peeled_packet_count);
+            JobOutput::Peeled { batch: number, slice, result } => {
                 let Some(batch) = self.batches.get_mut(&number) else { return };
                 for (step, fragment) in result.fragments {
                     let object = ObjectId::Batch(number, Part::Step { step, slice });

@@ -7,8 +7,12 @@ use qmix_crypto::IdentitySecret;
 use qmix_protocol::api::RefusalReason;
 use qmix_protocol::committee::Committee;
 use qmix_protocol::context::{Context, MemberConfig};
-use qmix_protocol::health::{CascadeHealth, Health, Heartbeat, OwnState};
-use qmix_protocol::{Action, BatchNumber, CascadeId, GroupIndex, MemberIndex, Message, Peer, Time};
+use qmix_protocol::health::{
+    CascadeHealth, Health, Heartbeat, LinkDelays, OwnState, Probe, Resource,
+};
+use qmix_protocol::{
+    Action, BatchNumber, CascadeId, GroupIndex, MemberIndex, MemberSet, Message, Peer, Time,
+};
 
 use crate::group::Group;
 
@@ -119,16 +123,59 @@ fn exchange_heartbeats(
 }
 
 #[test]
-fn entry_group_learns_of_more_than_f_slow_processors_in_any_group() {
+fn entry_group_learns_which_member_of_any_group_is_slow() {
     for group in (0..3).map(GroupIndex) {
-        for (slow_count, expected) in [(2, 0), (3, 50_000)] {
-            let get_state = |peer: Peer| OwnState {
-                peel_nanoseconds: 50_000
-                    * u32::from(peer.group == group && peer.member.0 < slow_count),
-                ..OwnState::default()
-            };
-            assert_eq!(exchange_heartbeats(|_, _| false, get_state).peel_nanoseconds, expected);
+        let slow_peer = Peer { group, member: MemberIndex(4) };
+        let get_state = |peer| OwnState {
+            slow_resource: (peer == slow_peer).then_some(Resource::Disk),
+            ..OwnState::default()
+        };
+        let mut expected = [[MemberSet::EMPTY; 3]; 3];
+        expected[group.index()][1].insert(slow_peer.member);
+        let groups = exchange_heartbeats(|_, _| false, get_state).groups;
+        assert_eq!(Vec::from_iter(groups.iter().map(|group| group.slow_members)), expected);
+    }
+}
+
+#[test]
+fn two_members_per_group_move_delay_and_progress_only_between_honest_values() {
+    for (false_value, expected_delay_ms, expected_batch) in [(0, 102, 104), (u16::MAX, 104, 106)] {
+        let get_state = |peer: Peer| {
+            let value =
+                if peer.member.0 < 2 { false_value } else { 100 + u16::from(peer.member.0) };
+            let certified_batch = BatchNumber(value.into());
+            OwnState { link_delay_ms: Some(value), certified_batch, ..OwnState::default() }
+        };
+        let groups = exchange_heartbeats(|_, _| false, get_state).groups;
+        assert!(
+            groups.iter().all(|group| group.link_delay_ms == Some(expected_delay_ms)),
+            "{groups:?}"
+        );
+        assert_eq!(groups[1].certified_batch.0, expected_batch);
+    }
+}
+
+#[test]
+fn response_without_the_requests_nonce_does_not_shorten_a_link() {
+    let (mut group, mut delays) = (Group::new(), LinkDelays::default());
+    let context = &mut group.get_node(0).context;
+    let start = context.now;
+    delays.poll(context);
+    let requests =
+        Vec::from_iter(context.take_actions().0.into_iter().map(|action| match action {
+            Action::Send { to, message: Message::Probe(Probe::Request { nonce }) } => {
+                (to.member, nonce)
+            }
+            action => panic!("{action:?} is no request"),
+        }));
+    // Each peer first answers with the nonce of another.
+    for (round_trip_ms, shift, expected) in [(10, 1, None), (400, 0, Some(200))] {
+        context.now = start + Duration::from_millis(round_trip_ms);
+        for (index, &(member, _)) in requests.iter().enumerate() {
+            let nonce = requests[(index + shift) % requests.len()].1;
+            delays.handle_probe(context, member, Probe::Response { nonce });
         }
+        assert_eq!(delays.get_delay_ms(), expected);
     }
 }
 

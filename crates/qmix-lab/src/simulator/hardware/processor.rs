@@ -6,6 +6,8 @@ use qmix_protocol::driver::Job;
 
 pub struct Processor {
     core_seconds_per_tick: f64,
+    /// The part of that which the member gets.
+    pub share: f64,
     /// The urgent, batch and background jobs, by priority and sequence number, with the core-seconds
     /// that they still need. The first jobs of all classes share the cores equally.
     classes: [BTreeMap<(u64, u64), (f64, Job)>; 3],
@@ -18,7 +20,14 @@ pub struct Processor {
 impl Processor {
     pub fn new(core_seconds_per_tick: f64) -> Self {
         let (classes, job_count, overhead_seconds, used_seconds) = Default::default();
-        Self { core_seconds_per_tick, classes, job_count, overhead_seconds, used_seconds }
+        Self {
+            core_seconds_per_tick,
+            share: 1.0,
+            classes,
+            job_count,
+            overhead_seconds,
+            used_seconds,
+        }
     }
 
     pub fn queue_job(&mut self, job: Job, seconds: f64) {
@@ -41,9 +50,10 @@ impl Processor {
 
     /// Returns the jobs that have finished.
     pub fn advance_tick(&mut self) -> Vec<Job> {
-        let overhead_seconds = self.overhead_seconds.min(self.core_seconds_per_tick);
+        let core_seconds = self.core_seconds_per_tick * self.share;
+        let overhead_seconds = self.overhead_seconds.min(core_seconds);
         self.overhead_seconds -= overhead_seconds;
-        let mut idle_seconds = self.core_seconds_per_tick - overhead_seconds;
+        let mut idle_seconds = core_seconds - overhead_seconds;
         let mut finished_jobs = Vec::new();
         loop {
             let running: Vec<_> =
@@ -59,7 +69,7 @@ impl Processor {
                 }
             }
             if finished_jobs.len() == previous_count {
-                self.used_seconds += self.core_seconds_per_tick - idle_seconds;
+                self.used_seconds += core_seconds - idle_seconds;
                 return finished_jobs;
             }
         }

@@ -32,16 +32,16 @@ pub fn has_excess_byzantine_members(scenario: &Scenario, group: u8, time: f64) -
     scenario.find_excess_time(0, group, lifetime).is_some()
 }
 
+fn set_processor_share(world: &mut World, node: NodeIndex, share: f64) {
+    world.nodes[node].processor_share = share;
+    world.hardware.iter_mut().for_each(|hardware| hardware.processors[node].share = share);
+}
+
 impl<'a> Faults<'a> {
     pub fn new(scenario: &'a Scenario) -> Result<Self> {
         ensure!(
             scenario.faults.iter().all(|fault| fault.kind != FaultKind::CorruptMailbox),
             "kind corrupt_mailbox needs the bucket store, which the simulator does not run"
-        );
-        ensure!(
-            (scenario.faults.iter())
-                .all(|fault| !matches!(fault.kind, FaultKind::SlowProcessor | FaultKind::SlowDisk)),
-            "the kinds slow_processor and slow_disk need real relays; use `qmix-lab run`"
         );
         ensure!(
             scenario.traffic.open_pages.is_empty(),
@@ -124,6 +124,13 @@ impl<'a> Faults<'a> {
             FaultKind::Pause => node.pause_end = end,
             FaultKind::SlowDownlink => (world.hardware.iter_mut())
                 .for_each(|hardware| hardware.override_downlink(node_index, fault.bandwidth_mbit)),
+            FaultKind::SlowProcessor => {
+                set_processor_share(world, node_index, fault.cpu_percent.unwrap_or(100.0) / 100.0)
+            }
+            FaultKind::SlowDisk => {
+                node.sync_duration =
+                    Duration::from_millis(fault.sync_ms.map_or(0, u32::from).into())
+            }
             FaultKind::DiskFull => {
                 node.full_disk_end = end;
                 world.push_input(node_index, Input::DiskLow(true));
@@ -175,6 +182,10 @@ impl<'a> Faults<'a> {
                 world.schedule_event(world.now, Event::Start(node_index));
             } else if kind == FaultKind::DiskFull {
                 world.push_input(node_index, Input::DiskLow(false));
+            } else if kind == FaultKind::SlowProcessor {
+                set_processor_share(world, node_index, 1.0);
+            } else if kind == FaultKind::SlowDisk {
+                node.sync_duration = Duration::ZERO;
             } else if kind == FaultKind::SlowDownlink {
                 world.hardware.iter_mut().for_each(|item| item.override_downlink(node_index, None));
             } else if kind == FaultKind::Flood {

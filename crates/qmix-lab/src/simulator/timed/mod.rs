@@ -52,6 +52,7 @@ fn get_end_time(scenario: &Scenario) -> Time {
 
 /// Divides every parameter that counts packets by `scale`.
 fn scale_parameters(mut parameters: Parameters, scale: u32) -> Parameters {
+    parameters.simulation_scale = scale;
     // A batch of only cover has exactly this size, which must not scale back to below the minimum.
     parameters.min_batch_size = parameters.min_batch_size.div_ceil(scale);
     for packet_count in [
@@ -100,12 +101,18 @@ fn build_world(
         max_link_delay: max_delay,
         hardware: Some(specification),
         bandwidths_mbit: relays.map(get_bandwidth_mbit).collect(),
+        declared_bandwidth_mbit: network.find_min_declared_bandwidth_mbit(),
         ..Plan::default()
     };
     let mut world = World::new(plan, Random::seed_from_u64(scenario.seed), is_tracing);
     for first in 0..world.nodes.len() {
         for second in 0..first {
-            let delay = world.rng.random_range(min_delay..=max_delay);
+            let mut sites = [first, second].map(|node| world.nodes[node].peer.member.index());
+            sites.sort_unstable();
+            let delay = match network.site_delays_ms.get(sites[1]) {
+                Some(row) => Duration::from_millis(row.get(sites[0]).map_or(0, |&ms| ms.into())),
+                None => world.rng.random_range(min_delay..=max_delay),
+            };
             for (from, to) in [(first, second), (second, first)] {
                 let link = world.network.get_link(from, to);
                 (link.delay, link.jitter) =
@@ -124,8 +131,10 @@ fn record_event(world: &World, node: NodeIndex, mut event: Event, records: &mut 
     {
         records.push(Record::Retired { relay, time_ms, batch });
     }
-    if let (Event::Certified { packet_count, .. }, Some(hardware)) =
-        (&mut event, world.plan.hardware)
+    if let (
+        Event::Certified { packet_count, .. } | Event::Admitting { rate: packet_count, .. },
+        Some(hardware),
+    ) = (&mut event, world.plan.hardware)
     {
         *packet_count *= hardware.scale.get();
     }

@@ -1,32 +1,34 @@
 //! Admission control: how many packets each lane may take.
 //!
-//! - **Rate.** Any 2f+1 lanes together may take the directory's `admission_rate`.
+//! - **Rate.** Any 2f+1 lanes together may take the rate for the measured link delay.
 //!   Duplicates do not count, and a gateway allows a larger burst while an epoch is new.
 //! - **Balance.** Sources choose gateways at random, so a lane stays near the (f+1)-th busiest.
 //! - **Unbatched packets.** A lane has at most a few seconds of packets that are in no batch.
-//! - **Window.** After a late batch, all lanes together are limited to what the cascade delivers in time.
-//! - **Processors.** All lanes together are limited to what the slowest group has been able to mix.
+//! - **Controller.** All lanes together are limited to what the cascade will deliver in time.
 //! - **Progress.** No lane grows while a group lacks a quorum, or the entry group decides no batch.
 //! - **Priority.** A packet with more proof of work passes slightly higher limits.
 //! - **Interval.** Batches wait until cover is a small part of them.
 //!
 //! A gateway may be Byzantine, so every member tracks every lane and applies the same limits.
 
+mod alarm;
+mod controller;
 mod interval;
-mod processors;
+mod pipeline;
 mod progress;
-mod window;
+mod recent_rates;
 
 use std::time::Duration;
 
+use self::alarm::{Alarm, Restriction};
+use self::controller::{Controller, Load};
 use self::interval::BatchInterval;
-use self::processors::ProcessorLimit;
 use self::progress::Progress;
-use self::window::{Alarm, Window};
+use self::recent_rates::RecentRates;
 use super::view::View;
+use crate::api::AdmissionLoad;
 use crate::committee::select_honest_lower_bound;
 use crate::context::Context;
-use crate::driver::Event;
 use crate::filter::EpochHashes;
 use crate::ids::{BatchNumber, Epoch, MemberIndex, Time};
 
@@ -56,10 +58,18 @@ const MAX_UNDELIVERED_BATCH_COUNT: u64 = 32;
 /// packet to the burst.
 const MAX_STAMP_LEVEL: u8 = 20;
 
+/// After the rate has fallen, packets pass at the earlier one for this long, since sources have seen a
+/// status that accepted them. The blocks of those packets pass for longer.
+const PACKET_RATE_DURATION: Duration = Duration::from_secs(3);
+const BLOCK_RATE_DURATION: Duration = Duration::from_secs(5);
+/// The load has reached a lane's rate at this part of it.
+const MIN_FILL_FRACTION: f64 = 0.9;
+
 /// The limits grow along a packet's path, so that a packet which passed one check passes the next.
 /// A failed health check is cheap, a refused packet is posted again, and a deferred block is late.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Check {
+    get_rate: fn(&Limits) -> f64,
     /// A lane may be this many seconds ahead of its rate.
     burst_seconds: f64,
     /// The other limits are multiplied by this factor, and raised by `reserve_factor` times the reserve.
@@ -68,10 +78,25 @@ pub(super) struct Check {
 }
 
 impl Check {
-    pub const HEALTH: Self = Self { burst_seconds: 2.0, limit_factor: 0.95, reserve_factor: 0.0 };
-    const PACKET: Self = Self { burst_seconds: 3.0, limit_factor: 1.0, reserve_factor: 0.0 };
-    /// No limit is 0 here, so members whose window is closed cannot stop the other members' lanes.
-    const BLOCK: Self = Self { burst_seconds: 5.0, limit_factor: 1.05, reserve_factor: 0.1 };
+    pub const HEALTH: Self = Self {
+        get_rate: |limits| limits.rate,
+        burst_seconds: 2.0,
+        limit_factor: 0.95,
+        reserve_factor: 0.0,
+    };
+    const PACKET: Self = Self {
+        get_rate: |limits| limits.packet_rate,
+        burst_seconds: 3.0,
+        limit_factor: 1.0,
+        reserve_factor: 0.0,
+    };
+    /// No limit is 0 here, so members whose rate is 0 cannot stop the other members' lanes.
+    const BLOCK: Self = Self {
+        get_rate: |limits| limits.block_rate,
+        burst_seconds: 5.0,
+        limit_factor: 1.05,
+        reserve_factor: 0.1,
+    };
 
     /// Returns the check of a packet, which is up to halfway from `PACKET` to `BLOCK`. A flood fills
     /// a lane only to the limits of its own level, so a packet of a higher level still passes.
@@ -112,8 +137,9 @@ impl LaneUsage {
     /// its rate by collecting acknowledgements from different members. A member that catches up
     /// sees the packets of a long time at once, so these overfill the bucket by at most a second.
     fn raise_unbatched_count(&mut self, unbatched_count: u64, limits: &Limits) {
-        let max_burst_count =
-            limits.count_packets_in(Check::BLOCK.burst_seconds + 1.0).max(self.burst_count);
+        let max_burst_count = limits
+            .count_packets_in(Check::BLOCK.burst_seconds + 1.0, Check::BLOCK)
+            .max(self.burst_count);
         self.add_packets(unbatched_count.saturating_sub(self.unbatched_count));
         self.burst_count = self.burst_count.min(max_burst_count);
     }
@@ -122,8 +148,13 @@ impl LaneUsage {
 /// The limits of one lane. All lanes have the same.
 #[derive(Debug, Default)]
 struct Limits {
-    /// In packets per second.
+    /// The packets per second of the member's own lane, and the highest recent value of that.
     rate: f64,
+    packet_rate: f64,
+    /// The highest recent rate that an honest gateway may have applied.
+    block_rate: f64,
+    /// The unbatched packets, in seconds of the rate and in packets.
+    unbatched_seconds: f64,
     unbatched_count: f64,
     /// Packets that are admitted and not delivered.
     backlog: f64,
@@ -131,8 +162,8 @@ struct Limits {
 }
 
 impl Limits {
-    fn count_packets_in(&self, seconds: f64) -> f64 {
-        self.rate.max(self.reserve * MIN_BURST_FRACTION) * seconds
+    fn count_packets_in(&self, seconds: f64, check: Check) -> f64 {
+        (check.get_rate)(self).max(self.reserve * MIN_BURST_FRACTION) * seconds
     }
 
     fn is_below(&self, count: u64, limit: f64, check: Check) -> bool {
@@ -145,9 +176,15 @@ pub(super) struct Admission {
     pub interval: BatchInterval,
     pub progress: Progress,
     own_lane: MemberIndex,
-    window: Window,
-    processor_limit: ProcessorLimit,
-    alarm: Option<Alarm>,
+    controller: Controller,
+    alarm: Alarm,
+    /// The rate of a lane without the controller, and with this member's own controller.
+    nominal_rate: f64,
+    pub proposed_rate: f64,
+    packet_rates: RecentRates,
+    block_rates: RecentRates,
+    /// The sources per second that the gateway has refused because of an overload.
+    refusal_rate: f64,
     lanes: Vec<LaneUsage>,
     limits: Limits,
     max_lane_backlog: u64,
@@ -165,9 +202,18 @@ impl Admission {
         let parameters = &context.config.parameters;
         let reserve = f64::from(parameters.max_undelivered_packet_count) * RESERVE_FRACTION;
         Self {
-            window: Window::new(lane_count, interval.cover_count),
-            processor_limit: ProcessorLimit::new(reserve),
-            alarm: None,
+            // Test networks have tiny batches, whose time says nothing about the cost of a packet.
+            controller: Controller::new(
+                context.config.committees.len(),
+                (interval.cover_count as f64).max(reserve / 2.0),
+                parameters.get_batch_wait(),
+            ),
+            alarm: Alarm::default(),
+            nominal_rate: 0.0,
+            proposed_rate: 0.0,
+            packet_rates: RecentRates::default(),
+            block_rates: RecentRates::default(),
+            refusal_rate: 0.0,
             interval,
             progress: Progress::default(),
             own_lane: context.own_index(),
@@ -185,7 +231,7 @@ impl Admission {
             usage.raise_unbatched_count(packet_count, &self.limits);
             usage.unbatched_count -= packet_count;
         }
-        self.window.handle_decision(number, lane_packet_counts);
+        self.controller.handle_decision(number, lane_packet_counts);
         self.progress.handle_decision();
     }
 
@@ -194,23 +240,24 @@ impl Admission {
         self.expects_replacements = epoch > Epoch(0) && batch_count < REPLACEMENT_BATCH_COUNT;
     }
 
-    pub fn set_first_unmixed_batch(&mut self, batch: BatchNumber) {
-        self.window.first_unmixed_batch = Some(batch);
-    }
-
     /// `count_unbatched` returns the number of admitted packets of a lane that are in no batch.
     pub fn poll(
         &mut self,
         context: &mut Context,
         view: &View,
         has_waiting_packets: bool,
+        has_reported: bool,
         count_unbatched: impl Fn(MemberIndex) -> u64,
     ) {
         let elapsed = context.now.since(std::mem::replace(&mut self.updated_at, context.now));
         let decay_factor = (-elapsed.div_duration_f64(RATE_TIME_CONSTANT)).exp();
+        self.refusal_rate *= decay_factor;
         for (lane, usage) in context.committee().members().iter().zip(&mut self.lanes) {
-            let check = if lane == context.own_index() { Check::PACKET } else { Check::BLOCK };
-            let drained_count = self.limits.rate * check.limit_factor * elapsed.as_secs_f64();
+            let rate = match lane == self.own_lane {
+                true => self.limits.rate,
+                false => self.limits.block_rate * Check::BLOCK.limit_factor,
+            };
+            let drained_count = rate * elapsed.as_secs_f64();
             usage.burst_count = (usage.burst_count - drained_count).max(0.0);
             usage.recent_rate *= decay_factor;
             let unbatched_count = count_unbatched(lane);
@@ -221,26 +268,24 @@ impl Admission {
         // The second agreement time covers the grace of an epoch's last batch, with a margin.
         let max_decision_time = self.interval.max + 2 * MAX_AGREEMENT_TIME;
         self.progress.poll_group(context, view, has_waiting_packets, max_decision_time);
-        // The window's clock stops during an outage or a pause of this process, because that time
-        // would lower the measured delivery rate.
+        // The controller's clock stops during an outage or a pause of this process, because that time
+        // would count as the cost of a packet.
         let is_measurable = view.unavailable.is_none() && elapsed < RATE_TIME_CONSTANT;
-        self.window.advance_clock(elapsed * is_measurable.into(), view.delivered_batch);
-        let backlog = (0..self.lanes.len()).map(|lane| self.count_backlog(lane)).sum();
-        let recent_rate = self.lanes.iter().map(|usage| usage.recent_rate).sum();
-        let total_rates = [
-            self.window.update_rate_limit(backlog, recent_rate),
-            self.processor_limit.update_rate_limit(context, view, backlog, recent_rate),
-        ];
-        let total_rate = total_rates.into_iter().flatten().reduce(f64::min);
-        self.limits.rate = self.compute_rate_limit(context, total_rate);
+        let is_awaiting_decision = has_waiting_packets && has_reported;
+        self.update_proposed_rate(
+            context,
+            view,
+            elapsed * is_measurable.into(),
+            is_awaiting_decision,
+        );
+        self.update_rate_limits(context, view);
         self.update_count_limits(context);
-        let processor_alarm = self.processor_limit.is_filled(context.now).then_some(Alarm::Slow);
-        if std::mem::replace(&mut self.alarm, self.window.get_alarm().or(processor_alarm))
-            != self.alarm
-            && let Some(reason) = self.describe_alarm()
-        {
-            context.emit(Event::Late { reason });
-        }
+        let restriction = self.is_restricted(context).then(|| Restriction {
+            is_refusing_all: self.is_closed(),
+            slowest_group: self.controller.slowest_group,
+            groups: &view.groups,
+        });
+        self.alarm.poll(context, restriction);
     }
 
     /// A source whose gateway is silent posts its packet to f others, and only one copy is mixed. All
@@ -256,7 +301,7 @@ impl Admission {
             // A batch's input has the lanes in order, and then the cover.
             let mut fractions = epoch.filter.list_duplicate_fractions(number).into_iter();
             for (usage, &packet_count) in
-                self.lanes.iter_mut().zip(self.window.get_lane_packet_counts(number))
+                self.lanes.iter_mut().zip(self.controller.pipeline.get_lane_packet_counts(number))
             {
                 let duplicate_count: f64 = fractions.by_ref().take(packet_count as usize).sum();
                 usage.refund_packets(
@@ -266,23 +311,96 @@ impl Admission {
         }
     }
 
-    /// Returns the packets per second of each lane: `admission_rate` / (2f+1), or its share of
-    /// `total_rate` if that is lower. The first value does not depend on the load of other lanes,
-    /// so f flooding lanes cannot lower it.
-    fn compute_rate_limit(&self, context: &Context, total_rate: Option<f64>) -> f64 {
-        let rate = context.config.compute_lane_rate(&context.config.directory);
-        let Some(total) = total_rate else { return rate };
+    /// The nominal rate does not depend on the load of other lanes, so f flooding lanes cannot lower it.
+    fn update_proposed_rate(
+        &mut self,
+        context: &Context,
+        view: &View,
+        elapsed: Duration,
+        is_awaiting_decision: bool,
+    ) {
+        let config = &context.config;
+        self.nominal_rate = config.compute_lane_rate_at_delay(&config.directory, view.link_delay);
+        let load = Load {
+            groups: &view.groups,
+            link_delay: view.link_delay,
+            fault_count: context.committee().fault_count(),
+            unbatched_count: self.lanes.iter().map(|usage| usage.unbatched_count).sum(),
+            max_rate: self.nominal_rate * self.lanes.len() as f64,
+            is_awaiting_decision,
+            is_restricted: self.is_restricted(context),
+        };
+        let total_rate = self.controller.update_rate_limit(elapsed, &load, |group| {
+            let certified_batch = view.groups.get(group).map(|health| health.certified_batch);
+            certified_batch.unwrap_or_default().max(view.delivered_batch)
+        });
         let recent_rates = self.lanes.iter().map(|usage| usage.recent_rate);
-        rate.min(compute_fair_share(total, context.committee().fault_count(), recent_rates))
+        let share = total_rate.map(|total| {
+            compute_fair_share(total, context.committee().fault_count(), recent_rates)
+        });
+        self.proposed_rate = share.map_or(self.nominal_rate, |share| share.min(self.nominal_rate));
+    }
+
+    /// Cheaters can tell each member something else, so the members' proposals differ. A gateway takes
+    /// at most the honest members' median, and allows the other lanes at least that.
+    fn update_rate_limits(&mut self, context: &Context, view: &View) {
+        let (now, own_rate) = (context.now, self.proposed_rate);
+        let max_rate = context.config.compute_lane_rate(&context.config.directory);
+        let (low_rate, high_rate) = view.lane_rate_bounds.unwrap_or((own_rate, own_rate));
+        let checks = [Check::PACKET, Check::BLOCK];
+        let previous_counts = checks.map(|check| self.limits.count_packets_in(1.0, check));
+        self.limits.rate = own_rate.min(low_rate);
+        self.limits.packet_rate = self
+            .packet_rates
+            .update_maximum(now, self.limits.rate, PACKET_RATE_DURATION)
+            .min(max_rate);
+        self.limits.block_rate = self
+            .block_rates
+            .update_maximum(now, own_rate.max(high_rate), BLOCK_RATE_DURATION)
+            .min(max_rate);
+        // A bucket that was filled at a high rate would close the lane for long at a low one.
+        for (lane, usage) in self.lanes.iter_mut().enumerate() {
+            let index = usize::from(lane != self.own_lane.index());
+            let count = self.limits.count_packets_in(1.0, checks[index]);
+            usage.burst_count *= (count / previous_counts[index]).min(1.0);
+        }
+    }
+
+    /// Returns whether the controller has lowered the rate, and the honest lanes' load has reached it.
+    fn is_restricted(&self, context: &Context) -> bool {
+        self.is_rate_lowered()
+            && self.compute_honest_lane_load(context) >= MIN_FILL_FRACTION * self.limits.rate
+    }
+
+    /// Returns the packets per second of the (f+1)-th busiest lane.
+    fn compute_honest_lane_load(&self, context: &Context) -> f64 {
+        // The bits of numbers that are not negative have their order.
+        let rates = self.lanes.iter().map(|usage| usage.recent_rate.to_bits());
+        f64::from_bits(select_honest_lower_bound(context.committee().fault_count(), rates))
+    }
+
+    pub fn compute_load(&self, context: &Context) -> AdmissionLoad {
+        let quorum_size = context.committee().quorum_size() as f64;
+        let max_load = self.compute_honest_lane_load(context);
+        let lane_loads = self.lanes.iter().map(|usage| usage.recent_rate.min(max_load));
+        AdmissionLoad {
+            nominal_rate: (self.nominal_rate * quorum_size).round() as u32,
+            admitted_rate: (self.limits.rate * quorum_size).round() as u32,
+            accepted_rate: lane_loads.sum::<f64>().round() as u32,
+            refused_rate: (self.refusal_rate * self.lanes.len() as f64).round() as u32,
+        }
+    }
+
+    pub fn record_refusals(&mut self, source_count: u32) {
+        self.refusal_rate += f64::from(source_count) / RATE_TIME_CONSTANT.as_secs_f64();
     }
 
     fn update_count_limits(&mut self, context: &Context) {
         let fault_count = context.committee().fault_count();
         let unbatched_counts = self.lanes.iter().map(|usage| usage.unbatched_count);
         let honest_count = select_honest_lower_bound(fault_count, unbatched_counts) as f64;
-        let max_wait = self.interval.max + MAX_AGREEMENT_TIME;
-        self.limits.unbatched_count = (self.limits.count_packets_in(max_wait.as_secs_f64()))
-            .min(honest_count * MAX_UNBATCHED_RATIO + self.limits.reserve);
+        self.limits.unbatched_seconds = (self.interval.max + MAX_AGREEMENT_TIME).as_secs_f64();
+        self.limits.unbatched_count = honest_count * MAX_UNBATCHED_RATIO + self.limits.reserve;
 
         let backlogs = (0..self.lanes.len()).map(|lane| self.count_backlog(lane));
         let honest_backlog = select_honest_lower_bound(fault_count, backlogs.clone());
@@ -293,13 +411,16 @@ impl Admission {
     }
 
     fn count_backlog(&self, lane: usize) -> u64 {
-        self.lanes[lane].unbatched_count + self.window.count_lane_packets(lane)
+        self.lanes[lane].unbatched_count + self.controller.pipeline.count_lane_packets(lane)
     }
 
     fn is_within_limits(&self, lane: MemberIndex, packet_count: u64, check: Check) -> bool {
         let usage = &self.lanes[lane.index()];
-        usage.burst_count < self.limits.count_packets_in(check.burst_seconds)
-            && self.limits.is_below(usage.unbatched_count, self.limits.unbatched_count, check)
+        let max_unbatched_count = (self.limits)
+            .count_packets_in(self.limits.unbatched_seconds, check)
+            .min(self.limits.unbatched_count);
+        usage.burst_count < self.limits.count_packets_in(check.burst_seconds, check)
+            && self.limits.is_below(usage.unbatched_count, max_unbatched_count, check)
             && self.limits.is_below(self.count_backlog(lane.index()), self.limits.backlog, check)
             && usage.unbatched_count + packet_count <= self.max_lane_backlog
     }
@@ -311,9 +432,8 @@ impl Admission {
             let margin_seconds = Check::BLOCK.burst_seconds - check.burst_seconds;
             check.burst_seconds += REPLACEMENT_BURST_SECONDS.min(margin_seconds / 2.0);
         }
-        self.limits.rate > 0.0
+        (check.get_rate)(&self.limits) > 0.0
             && !self.is_pipeline_full()
-            && !self.window.is_mixing_behind()
             && !self.progress.is_agreement_stalled
             && self.is_within_limits(self.own_lane, 1, check)
     }
@@ -333,17 +453,30 @@ impl Admission {
     }
 
     pub fn is_pipeline_full(&self) -> bool {
-        self.window.count_batches() >= MAX_UNDELIVERED_BATCH_COUNT
+        self.controller.pipeline.count_batches() >= MAX_UNDELIVERED_BATCH_COUNT
     }
 
-    /// Returns whether another batch of cover would queue behind late ones. A single member can request
-    /// such batches, and must not keep the window closed with them.
-    pub fn is_congested(&self) -> bool {
-        self.window.is_in_force() && self.window.count_batches() > 0
+    /// The members' nominal rates differ for a moment after a change, which does not count.
+    fn is_rate_lowered(&self) -> bool {
+        self.proposed_rate < self.nominal_rate || self.is_closed()
+    }
+
+    fn is_closed(&self) -> bool {
+        self.limits.rate == 0.0 && self.nominal_rate > 0.0
+    }
+
+    /// Returns whether the member should start a batch even if it has only cover. `is_requested` says
+    /// that a recovering member asks for one, which must not lengthen a queue. A closed cascade needs
+    /// such batches to notice that it has recovered.
+    pub fn is_cover_batch_due(&self, is_requested: bool) -> bool {
+        match self.controller.pipeline.count_batches() {
+            0 => is_requested || self.is_closed(),
+            _ => is_requested && !self.is_rate_lowered(),
+        }
     }
 
     pub fn describe_alarm(&self) -> Option<String> {
-        self.alarm.map(Alarm::describe)
+        self.alarm.text.clone()
     }
 }
 

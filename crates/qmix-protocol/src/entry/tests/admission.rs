@@ -166,55 +166,49 @@ fn gateway_that_withholds_certificates_hoards_only_a_few_seconds_of_its_rate() {
 }
 
 #[test]
-fn stall_below_the_latency_limit_causes_no_refusal() {
+fn group_that_stays_within_its_allowance_causes_no_refusal() {
     let mut group = build_group(1000);
-    group.is_retiring = false;
-    assert_eq!(measure_saved_rate(&mut group, 0..4, 20), 800);
-    group.is_retiring = true;
-    assert_eq!(measure_saved_rate(&mut group, 0..4, 5), 800);
-}
-
-#[test]
-fn gateway_refuses_while_its_groups_mixing_is_behind_although_no_batch_is_late() {
-    let mut group = build_group(1000);
-    group.is_retiring = false;
-    group.nodes[0].entry.set_first_unmixed_batch(BatchNumber(1));
-    assert_eq!(measure_saved_rate(&mut group, 0..1, 1), 200);
-    group.run_for_ms(11_000);
-    let status = group.get_status(0);
-    assert_eq!(status.refusal.unwrap().reason, RefusalReason::Overloaded);
-    assert!(status.alarms.is_empty() && measure_saved_rate(&mut group, 0..1, 1) == 0);
-    group.nodes[0].entry.set_first_unmixed_batch(BatchNumber(u64::MAX));
-    assert_eq!(measure_saved_rate(&mut group, 0..1, 1), 200);
-}
-
-#[test]
-fn late_batch_of_few_tips_raises_an_alarm_and_only_a_growing_backlog_closes_the_cascade() {
-    let mut group = build_group(1000);
-    group.is_retiring = false;
-    // One packet every 5 s is a small part of each batch.
-    let submit_for_seconds = |group: &mut Group, seconds: usize| {
-        for _ in 0..seconds / 5 {
-            let index = group.submit_new_packet(0);
-            group.run_for_ms(5000);
-            assert!(group.is_saved(index) && group.get_status(0).refusal.is_none());
-        }
-    };
-    submit_for_seconds(&mut group, 20);
+    for _ in 0..4 {
+        group.is_retiring = false;
+        assert_eq!(measure_saved_rate(&mut group, 0..4, 4), 800);
+        group.is_retiring = true;
+        group.run_for_ms(100);
+    }
     assert!(group.get_status(0).alarms.is_empty());
-    submit_for_seconds(&mut group, 40);
-    let alarms = group.get_status(0).alarms;
-    assert!(alarms[0].contains("delivers late"), "{alarms:?}");
+}
 
-    group.run_for_ms(10_000);
+/// The fourth lane's packet is posted after its source has seen a status that accepts.
+#[test]
+fn status_refuses_3_s_before_a_packet_is_refused() {
+    let mut group = build_group(1000);
+    group.is_retiring = false;
+    group.submit_new_packet(0);
+    group.run_until(|group| group.get_status(3).refusal.is_some());
+    assert_eq!(group.get_status(3).refusal.unwrap().reason, RefusalReason::Overloaded);
+    group.run_for_ms(2900);
+    let early_packet = group.submit_new_packet(3);
+    group.run_for_ms(200);
+    let late_packet = group.submit_new_packet(3);
+    group.run_for_ms(1500);
+    assert_eq!([early_packet, late_packet].map(|index| group.is_saved(index)), [true, false]);
+    assert!(group.get_status(3).refusal.is_some());
+}
+
+#[test]
+fn closed_cascade_opens_by_batches_without_packets_and_then_makes_none() {
+    let mut group = build_group(1000);
+    group.is_retiring = false;
+    group.submit_new_packet(0);
+    group.run_for_ms(60_000);
     let status = group.get_status(0);
-    assert_eq!(status.refusal.unwrap().reason, RefusalReason::Overloaded);
     assert!(!status.is_accepting_stamps && status.alarms[0].contains("refuses all tips"));
+    assert_eq!(group.decisions.len(), 1);
     group.is_retiring = true;
-    group.run_for_ms(100);
-    submit_for_seconds(&mut group, 5);
     group.run_until(|group| group.get_status(0).alarms.is_empty());
-    assert_eq!(measure_saved_rate(&mut group, 0..4, 2), 800);
+    let decision_count = group.decisions.len();
+    group.run_for_ms(60_000);
+    assert_eq!(group.decisions.len(), decision_count);
+    assert!(measure_saved_rate(&mut group, 0..4, 20) > 700);
 }
 
 /// Release 0.3 derived over twice today's rate.

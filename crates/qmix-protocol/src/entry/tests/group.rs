@@ -152,7 +152,9 @@ macro_rules! build_view {
                 .filter_map(|(member, node)| node.is_running.then_some(member))
                 .collect(),
             delivered_batch: $group.retired_batch,
-            peel_nanoseconds: 0,
+            groups: Vec::new(),
+            link_delay: Default::default(),
+            lane_rate_bounds: None,
             undecided_batch_count: $group.undecided_batch_count,
             is_batch_requested: $group.is_batch_requested,
             abstaining_members: $group

@@ -8,7 +8,7 @@ use qmix_crypto::packet::{derive_cover, peel_layers};
 use qmix_crypto::{Digest, LayerContext, LayerLayout, LayerSeed, SealContext, hash_bytes};
 use qmix_protocol::directory::Parameters;
 use qmix_protocol::directory::capacity::PacketWork;
-use qmix_protocol::peel_timer::MAX_UTILIZATION;
+use qmix_protocol::health::MAX_PEELING_UTILIZATION;
 use rustix::time::{ClockId, clock_gettime};
 
 /// The size of the measured block, which is small enough to be peeled on the calling thread.
@@ -59,27 +59,7 @@ pub fn measure_capacity(layout: LayerLayout, work: PacketWork, core_count: usize
     core_count as f64 / seconds
 }
 
-/// Returns the lowest capacity at which the entry members do not limit full lanes because of this member.
+/// Returns the lowest capacity at which this member keeps up with full lanes during a flood.
 pub fn compute_min_capacity(parameters: &Parameters, layout: LayerLayout) -> f64 {
-    FLOOD_SLOWDOWN_FACTOR * parameters.compute_peak_packet_rate(layout) / MAX_UTILIZATION
-}
-
-#[cfg(test)]
-mod tests {
-    use qmix_protocol::peel_timer::compute_mixing_rate;
-
-    use super::*;
-
-    #[test]
-    fn processor_that_passes_is_not_limited_by_the_entry_members() {
-        let layout = LayerLayout::new(2).unwrap();
-        for admission_rate in [166, 503, 1010, 2006] {
-            let parameters = Parameters { admission_rate, ..Parameters::default() };
-            let layer_rate =
-                compute_min_capacity(&parameters, layout) * PacketWork::new(layout).layer_count;
-            // A flood takes a sixth of the processor.
-            let rate = compute_mixing_rate(&parameters, layout, (1.2e9 / layer_rate) as u32);
-            assert!(rate >= 1.4 * f64::from(admission_rate), "{rate} for {admission_rate}");
-        }
-    }
+    FLOOD_SLOWDOWN_FACTOR * parameters.compute_peak_packet_rate(layout) / MAX_PEELING_UTILIZATION
 }
