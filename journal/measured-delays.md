@@ -17,7 +17,7 @@ seeming nearer than it is, but it can be near, and fall silent later.
 | The mean of the fastest quorum | Rejected on paper. Two cheaters near everyone turn 300 ms into 90. |
 | An order statistic over a member's links, and another over the members | Chosen. 300 ms everywhere gives 300, whatever cheaters do. |
 
-Each cell is the median of 1,000 random cascades, in ms. The last column has the 21 faulty pairs of `scenarios/round-trips.json`.
+Each cell is the median of 1,000 random cascades, in ms. The last column has the 21 faulty pairs on the seven sites of the runs between machines.
 
 | Over links; over members | 50 to 300, no cheater | Cheaters feign 300 | 250 to 300, cheaters feign 0 | Seven sites, cheaters feign 300 |
 |---|---|---|---|---|
