@@ -319,7 +319,7 @@ impl Admission {
         elapsed: Duration,
         is_awaiting_decision: bool,
     ) {
-        let config = &context.config;
+        let (config, is_restricted) = (&context.config, self.is_restricted(context));
         self.nominal_rate = config.compute_lane_rate_at_delay(&config.directory, view.link_delay);
         let load = Load {
             groups: &view.groups,
@@ -328,7 +328,7 @@ impl Admission {
             unbatched_count: self.lanes.iter().map(|usage| usage.unbatched_count).sum(),
             max_rate: self.nominal_rate * self.lanes.len() as f64,
             is_awaiting_decision,
-            is_restricted: self.is_restricted(context),
+            is_restricted,
         };
         let total_rate = self.controller.update_rate_limit(elapsed, &load, |group| {
             let certified_batch = view.groups.get(group).map(|health| health.certified_batch);
