@@ -96,6 +96,15 @@ impl InputQueue {
         has_capacity
     }
 
+    /// Adds to a queued count, so that a suspended member's queue does not grow.
+    pub fn record_refused_status_check(&self) {
+        let local = &mut self.state.lock().local;
+        match local.back_mut() {
+            Some(Input::RefusedStatusChecks(count)) => *count = count.saturating_add(1),
+            _ => local.push_back(Input::RefusedStatusChecks(1)),
+        }
+    }
+
     pub fn take_local_inputs(&self) -> VecDeque<Input> {
         std::mem::take(&mut self.state.lock().local)
     }

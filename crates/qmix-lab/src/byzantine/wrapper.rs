@@ -11,8 +11,8 @@ use qmix_protocol::{Action, Input, Time};
 
 use super::adversary::{Adversary, Attack};
 use super::{
-    Controller, break_joins, censor, equivocate, false_measurements, false_timeout, flood, lock, replay, silent,
-    slow_leader, stall, tamper, withhold,
+    Controller, break_joins, censor, equivocate, false_measurements, false_timeout, flood, lock,
+    replay, silent, slow_leader, stall, tamper, withhold,
 };
 use crate::scenario::FaultKind;
 

@@ -120,10 +120,10 @@ fn overload_of_links_with_their_true_bandwidth_keeps_90_percent_in_time() {
 /// The rate is set, because these links would carry the highest derived one.
 #[test]
 fn overload_of_links_with_a_false_bandwidth_keeps_90_percent_in_time() {
-    let capacity = compute_tip_capacity(400);
+    let capacity = compute_tip_capacity(320);
     let text = format!(
         "duration_seconds = 170\ntraffic.rate = [[0, {}]]\n\
-         network.bandwidth_mbit = 400\nnetwork.declared_bandwidth_mbit = 10000\n\
+         network.bandwidth_mbit = 320\nnetwork.declared_bandwidth_mbit = 10000\n\
          parameters.admission_rate = 2528",
         2.0 * capacity
     );
@@ -141,7 +141,7 @@ fn overload_of_links_with_a_false_bandwidth_keeps_90_percent_in_time() {
 #[test]
 fn links_that_are_too_slow_for_the_cover_cause_refusals_and_lose_no_tip() {
     let text = "duration_seconds = 70\ntraffic.rate = [[0, 100]]\n\
-                network.bandwidth_mbit = 60\nnetwork.declared_bandwidth_mbit = 1000";
+                network.bandwidth_mbit = 47\nnetwork.declared_bandwidth_mbit = 1000";
     let (report, _) = run_cascade(text, &["silent"], SILENT_PAIR, 100);
     assert_only_late_tips(&report);
     assert!(report.tips.refused > 0 && has_alarm(&report, "refuses all tips"), "{report}");

@@ -118,8 +118,7 @@ fn known_issue_flood_that_moves_between_three_pairs_causes_no_refusal() {
 }
 
 #[test]
-#[should_panic(expected = "too few tips were saved")]
-fn known_issue_flood_that_moves_between_three_pairs_leaves_nine_tenths_saved() {
+fn flood_that_moves_between_three_pairs_leaves_nine_tenths_saved() {
     let report = run_below_the_rate(MOVING_FLOOD, 1330, 125);
     let min_saved_count = MIN_SAVED_FRACTION * report.tips.offered as f64;
     assert!(report.tips.saved as f64 >= min_saved_count, "too few tips were saved: {report}");

@@ -7,6 +7,7 @@ use qmix_crypto::LayerLayout;
 use qmix_crypto::packet::MIXED_PACKET_BYTES;
 
 use super::{Cascade, Parameters};
+use crate::join::iter_joins;
 
 /// The fraction of a link's bandwidth that remains after Ethernet, IP, UDP and QUIC headers, at an
 /// MTU of 1,500.
@@ -31,8 +32,8 @@ const RATE_TABLE: [[f64; 3]; 5] = [
     [100.0, 0.0, 0.0],
     [200.0, 470.0, 166.0],
     [400.0, 1250.0, 503.0],
-    [1000.0, 3600.0, 2006.0],
-    [2400.0, 5150.0, 2006.0],
+    [1000.0, 3600.0, 2600.0],
+    [2400.0, 5150.0, 2600.0],
 ];
 
 /// Groups of 4 and earlier orders were measured only at [`MAX_LINK_DELAY`]. They reserve this multiple of the
@@ -75,8 +76,9 @@ impl PacketWork {
         let (fault_count, member_count) =
             (layout.fault_count() as f64, layout.member_count() as f64);
         let held_fraction = (2.0 * fault_count + 1.0) / member_count;
-        // A joiner gets 2f fragments, of which f give the step.
-        let step_copy_count = 2.0 * (layout.layer_count() - 1) as f64 / member_count;
+        let step_copy_counts = iter_joins(layout)
+            .flat_map(|join| join.holders.iter().map(move |holder| join.count_copies(holder)));
+        let step_copy_count = step_copy_counts.sum::<f64>() / member_count;
         let handoff_copy_count = member_count / (fault_count + 1.0);
         let lane_copy_count = 1.0 - 1.0 / member_count;
         Self {
@@ -134,6 +136,9 @@ impl Parameters {
         } else {
             let quorum_fraction =
                 (2 * layout.fault_count() + 1) as f64 / layout.member_count() as f64;
+            // The caller's layout may have another order.
+            let layout =
+                LayerLayout::with_order(layout.fault_count(), self.layer_order).unwrap_or(layout);
             let capacity = PacketWork::new(layout)
                 .compute_link_capacity(bandwidth_mbit.min(BASE_MAX_BANDWIDTH_MBIT));
             let reserve = BASE_RESERVED_COVER_MULTIPLE * cover_rate;
@@ -201,10 +206,10 @@ mod tests {
         };
         let order = Parameters::default().layer_order;
         assert_eq!([0, 240].map(|ms| list_rates(order, ms)), [[0, 470, 1250, 2425, 3600, 5150]; 2]);
-        assert_eq!(list_rates(order, 270)[4], 2803);
+        assert_eq!(list_rates(order, 270)[4], 3100);
         assert_eq!(
             [300, 900].map(|ms| list_rates(order, ms)),
-            [[0, 166, 503, 1255, 2006, 2006]; 2]
+            [[0, 166, 503, 1552, 2600, 2600]; 2]
         );
         assert_eq!([1, 2].map(|order| list_rates(order, 0)), [[0, 166, 503, 1010, 1010, 1010]; 2]);
     }

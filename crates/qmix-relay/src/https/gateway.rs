@@ -78,7 +78,9 @@ pub async fn list_health(relay: RelayHandle, query: HealthQuery) -> Option<Healt
             Some(Refusal { reason: RefusalReason::Overloaded, .. })
         )
     };
-    if !members.is_empty() && members.iter().all(is_overloaded) {
+    let overloaded_members = Vec::from_iter(members.iter().filter(|member| is_overloaded(member)));
+    overloaded_members.iter().for_each(|member| member.inputs.record_refused_status_check());
+    if !members.is_empty() && overloaded_members.len() == members.len() {
         return None;
     }
     let requests = members.iter().map(|member| request_status_proof(&relay, member, query));
