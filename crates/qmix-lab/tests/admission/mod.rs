@@ -157,12 +157,11 @@ fn run_saturated_cascade(faults: &str) -> Report {
     let scenario = Scenario::parse(&format!("{text}\n{faults}")).unwrap();
     let report = run_scenario(&scenario, specification, None, false).unwrap();
     assert_only_late_tips(&report);
-    // 75% of the lowest limit.
     assert!(report.tips.saved >= 300 * 45, "{report}");
     report
 }
 
-/// The lowest limit is 400 tips/s.
+/// The processors mix at least 400 tips/s in time.
 fn assert_90_percent_of_the_lowest_limit_saved(report: &Report) {
     assert!(report.tips.saved >= 360 * 45, "fewer tips are saved than the limit admits: {report}");
 }
@@ -180,8 +179,7 @@ fn saturated_processors_make_no_saved_tip_late() {
 }
 
 #[test]
-#[should_panic(expected = "a tip is late even at the lowest limit")]
-fn known_issue_saturated_processors_and_two_stalling_members_make_saved_tips_late() {
+fn saturated_processors_and_two_stalling_members_make_no_saved_tip_late() {
     let report = &*SATURATED_STALL_RUN;
     assert!(report.passed, "a tip is late even at the lowest limit: {report}");
 }
