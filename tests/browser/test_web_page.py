@@ -2,14 +2,15 @@
 
 import re
 import socket
-from collections.abc import Iterator
+import subprocess
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 from playwright.sync_api import Browser, BrowserContext, Page, expect
 
-from ..conftest import REPOSITORY, Devnet
+from ..conftest import BINARY, REPOSITORY, Devnet, run_until_ready
 from .conftest import MAILBOX_NAMES
 from .lying_bridge import run_lying_bridge
 from .source_page import record_passphrase, submit_tip
@@ -33,6 +34,19 @@ def site_url(tmp_path: Path) -> Iterator[str]:
 @pytest.fixture
 def mailbox() -> str:
     return next(MAILBOX_NAMES)
+
+
+@pytest.fixture
+def reserve_port() -> Iterator[Callable[[], int]]:
+    """Returns a function that returns a port on which connections are refused."""
+
+    def bind_socket() -> int:
+        closed_socket = stack.enter_context(socket.socket())
+        closed_socket.bind(("127.0.0.1", 0))
+        return int(closed_socket.getsockname()[1])
+
+    with ExitStack() as stack:
+        yield bind_socket
 
 
 def assert_delivered(devnet: Devnet, mailbox: str) -> None:
@@ -88,17 +102,20 @@ def test_reload_and_second_tab_continue_with_the_same_packet(
 
 
 def test_dead_and_lying_bridges_do_not_stop_a_tip(
-    devnet: Devnet, page: Page, tmp_path: Path, site_url: str, mailbox: str
+    devnet: Devnet,
+    page: Page,
+    reserve_port: Callable[[], int],
+    tmp_path: Path,
+    site_url: str,
+    mailbox: str,
 ) -> None:
     honest_url = get_bridge_url(devnet)
     with ExitStack() as stack:
-        closed_socket = stack.enter_context(socket.socket())
-        closed_socket.bind(("127.0.0.1", 0))
         liars = [
             stack.enter_context(run_lying_bridge(honest_url, behavior))
             for behavior in ("stall", "corrupt", "withhold_receipts")
         ]
-        urls = [f"ws://127.0.0.1:{closed_socket.getsockname()[1]}", *(liar.url for liar in liars)]
+        urls = [f"ws://127.0.0.1:{reserve_port()}", *(liar.url for liar in liars)]
         write_web_file(devnet, tmp_path / "index.html", *urls, honest_url)
         page.goto(site_url)
         submit_tip(page, mailbox, TEXT)
@@ -139,3 +156,62 @@ def test_example_of_the_module_sends_a_tip(
     page.get_by_role("button").click()
     expect(page.get_by_role("status")).to_have_text("Your tip is saved.")
     assert_delivered(devnet, mailbox)
+
+
+def test_tab_that_missed_a_takeover_cannot_post_the_tip(
+    devnet: Devnet, context: BrowserContext, tmp_path: Path, site_url: str, mailbox: str
+) -> None:
+    with run_lying_bridge(get_bridge_url(devnet), "corrupt") as bridge:
+        write_web_file(devnet, tmp_path / "index.html", bridge.url)
+        first_tab, second_tab = context.new_page(), context.new_page()
+        # A suspended tab may resume before it gets the other one's message.
+        first_tab.add_init_script("globalThis.BroadcastChannel = class { postMessage() {} }")
+        first_tab.goto(site_url)
+        submit_tip(first_tab, mailbox, TEXT)
+        wait_for_tip_state(first_tab, "Refused")
+        second_tab.goto(site_url)
+        second_tab.get_by_role("button", name="Discard").click()
+        expect(second_tab.locator("#discard-result")).to_contain_text("Nothing of it has left")
+        bridge.behavior = "forward"
+        expect(first_tab.locator("#network-notice")).to_contain_text("Another tab has taken over")
+        wait_for_tip_state(first_tab, "Unknown")
+        assert read_stored_tips(second_tab) == []
+
+
+def test_page_follows_the_directory_and_keeps_the_newest_version(
+    page: Page, tmp_path: Path, site_url: str, reserve_port: Callable[[], int]
+) -> None:
+    def run_command(line: str) -> str:
+        return subprocess.check_output([BINARY, *line.split()], cwd=tmp_path, text=True).strip()
+
+    def publish_draft() -> None:
+        run_command("authority sign --key signer.key")
+        run_command("authority publish --force --output directory.bin")
+
+    signer = run_command("authority keygen --key signer.key")
+    run_command(f"authority init --url directory.bin --authority {signer}")
+    # No relay runs.
+    for index in range(4):
+        run_command(
+            f"relay init --dir {index} --name relay-{index} --host 127.0.0.1 --bandwidth-mbit 1000 "
+            f"--peer-port {reserve_port()} --public-port {reserve_port()} "
+            "--network client.toml"
+        )
+    first_key, second_key = (run_command(f"newsroom keygen --key {name}") for name in "ab")
+    (tmp_path / "newsrooms.csv").write_text(f"name,public_key\nfirst,{first_key}\n")
+    descriptors = " ".join(f"{index}/descriptor.toml" for index in range(4))
+    run_command(
+        f"authority build --newsrooms newsrooms.csv --groups 1 --group-size 4 {descriptors}"
+    )
+    publish_draft()
+    config, hint = tmp_path / "client.toml", page.locator("#mailbox-hint")
+    with run_until_ready("bridge", "--config", config, "--listen", "127.0.0.1:0") as url:
+        write_web_file(Devnet(tmp_path), tmp_path / "index.html", url)
+        (tmp_path / "newsrooms.csv").write_text(f"name,public_key\nsecond,{second_key}\n")
+        run_command("authority mailbox import newsrooms.csv")
+        publish_draft()
+        page.goto(site_url)
+        expect(hint).to_contain_text("among 2 newsrooms")
+    page.reload()
+    expect(hint).to_contain_text("newsrooms")
+    assert "among 2 newsrooms" in hint.inner_text()

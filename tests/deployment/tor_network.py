@@ -1,4 +1,4 @@
-"""A private Tor network on loopback: three authorities that are also exits, and one client."""
+"""A private Tor network on loopback: five authorities that are also exits, and one client."""
 
 import re
 import socket
@@ -9,10 +9,12 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from ipaddress import IPv4Network
 from pathlib import Path
+from typing import TextIO
 
 from ..conftest import TIMEOUT_SECONDS
 
-AUTHORITY_COUNT = 3
+# A circuit to an onion service has up to four distinct hops.
+AUTHORITY_COUNT = 5
 # Tor treats a destination at an exit's own address as an exit enclave.
 AUTHORITY_HOST = "127.0.0.2"
 # For a SOCKS host name, a client chooses only exits whose policy ends in "accept".
@@ -39,6 +41,7 @@ V3AuthVoteDelay 2
 V3AuthDistDelay 2
 TestingDirAuthVoteExit *
 TestingDirAuthVoteGuard *
+TestingDirAuthVoteHSDir *
 ExitRelay 1
 ExitPolicy {EXIT_POLICY}
 ServerDNSDetectHijacking 0
@@ -50,6 +53,9 @@ ControlPort auto
 CookieAuthentication 1
 # The summary of an exit policy in a microdescriptor omits loopback addresses.
 UseMicrodescriptors 0
+# So few relays cannot spare fixed guards.
+UseEntryGuards 0
+VanguardsLiteEnabled 0
 """
 TOR_COMMAND = ["tor", "--quiet", "--defaults-torrc", "/dev/null", "-f", "torrc"]
 
@@ -142,14 +148,31 @@ def run_tor_network(root: Path) -> Iterator[TorClient]:
 
 
 @contextmanager
+def run_onion_service(client: TorClient, local_ports: dict[int, int]) -> Iterator[str]:
+    """Yields the host name of a published service. local_ports is keyed by its public ports."""
+    ports = " ".join(f"Port={port},127.0.0.1:{local}" for port, local in local_ports.items())
+    with open_controller(client, "HS_DESC") as (control, lines):
+        control.sendall(f"ADD_ONION NEW:BEST Flags=DiscardPK {ports}\r\n".encode())
+        name = next(line for line in lines if "ServiceID=" in line).split("=")[1].strip()
+        next(line for line in lines if f"UPLOADED {name}" in line)
+        yield f"{name}.onion"
+
+
+@contextmanager
+def open_controller(client: TorClient, event: str) -> Iterator[tuple[socket.socket, TextIO]]:
+    address = ("127.0.0.1", client.control_port)
+    with socket.create_connection(address, TIMEOUT_SECONDS) as control, control.makefile() as lines:
+        for command in [f"AUTHENTICATE {client.control_cookie.hex()}", f"SETEVENTS {event}"]:
+            control.sendall(f"{command}\r\n".encode())
+            assert lines.readline() == "250 OK\n"
+        yield control, lines
+
+
+@contextmanager
 def record_stream_circuits(client: TorClient) -> Iterator[list[str]]:
     """Yields a list that, after the block, has the circuit identifier of each stream in it."""
     circuits: list[str] = []
-    address = ("127.0.0.1", client.control_port)
-    with socket.create_connection(address, TIMEOUT_SECONDS) as control, control.makefile() as lines:
-        for command in [f"AUTHENTICATE {client.control_cookie.hex()}", "SETEVENTS STREAM"]:
-            control.sendall(f"{command}\r\n".encode())
-            assert lines.readline() == "250 OK\n"
+    with open_controller(client, "STREAM") as (control, lines):
         yield circuits
         control.sendall(b"QUIT\r\n")
         circuits += re.findall(r"650 STREAM \d+ SUCCEEDED (\d+) [\d.]+:\d+", lines.read())
