@@ -11,43 +11,39 @@ from typing import Literal
 from urllib.parse import urlsplit
 
 Behavior = Literal["forward", "stall", "corrupt", "withhold_receipts"]
-# A client has sent more than this only after it has posted a packet.
-MAX_BYTES_BEFORE_POST = 3000
+# Before its first packet, a client sends only shorter messages.
+PACKET_BYTES = 2048
 
 
 class BridgeHandler(socketserver.BaseRequestHandler):
     request: socket.socket
     server: "LyingBridge"
 
-    def alter_response(self, data: bytes, sent_length: int) -> bytes:
+    def alter_response(self, data: bytes, has_posted: bool) -> bytes:
         behavior = self.server.behavior
         if behavior == "forward" or data.startswith(b"HTTP/"):
             return data
-        if behavior == "withhold_receipts" and sent_length <= MAX_BYTES_BEFORE_POST:
+        if behavior == "withhold_receipts" and not has_posted:
             return data
         self.server.lie_counts[behavior] += 1
         return data[:-1] + bytes([data[-1] ^ 1]) if behavior == "corrupt" else b""
 
     def handle(self) -> None:
         with suppress(OSError), socket.create_connection(self.server.target) as bridge:
-            sent_length = 0
+            has_posted = False
             while data := (sender := select.select([bridge, self.request], [], [])[0][0]).recv(
                 65536
             ):
                 if sender is bridge:
-                    self.request.sendall(self.alter_response(data, sent_length))
+                    self.request.sendall(self.alter_response(data, has_posted))
                     continue
-                self.server.post_count += (
-                    sent_length <= MAX_BYTES_BEFORE_POST < sent_length + len(data)
-                )
-                sent_length += len(data)
+                has_posted |= len(data) > PACKET_BYTES
                 bridge.sendall(data)
 
 
 class LyingBridge(socketserver.ThreadingTCPServer):
     daemon_threads = True
     request_queue_size = 128
-    post_count = 0
 
     def __init__(self, bridge_url: str, behavior: Behavior) -> None:
         super().__init__(("127.0.0.1", 0), BridgeHandler)

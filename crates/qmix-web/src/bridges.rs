@@ -9,9 +9,10 @@ use std::rc::Rc;
 
 use rand::seq::SliceRandom;
 
+use crate::socket_pool::SocketPool;
+
 pub struct Bridge {
-    /// Without a trailing slash.
-    pub url: String,
+    pub sockets: Rc<SocketPool>,
     /// The handshakes and requests that are running, have failed or were cancelled.
     unanswered_count: Cell<u64>,
 }
@@ -32,7 +33,8 @@ pub struct Bridges(Vec<Rc<Bridge>>);
 impl Bridges {
     /// `urls` must not be empty.
     pub fn new(urls: Vec<String>) -> Self {
-        let create_bridge = |url| Rc::new(Bridge { url, unanswered_count: Cell::new(0) });
+        let create_bridge =
+            |url| Rc::new(Bridge { sockets: SocketPool::new(url), unanswered_count: Cell::new(0) });
         Self(urls.into_iter().map(create_bridge).collect())
     }
 
@@ -63,11 +65,11 @@ mod tests {
             if is_member_alive {
                 bridge.record_answer();
                 bridge.record_attempt();
-                if bridge.url == "honest" {
+                if bridge.sockets.bridge_url == "honest" {
                     bridge.record_answer();
                 }
             }
-            bridge.url == "lying"
+            bridge.sockets.bridge_url == "lying"
         };
         (0..700).filter(connect).count()
     }

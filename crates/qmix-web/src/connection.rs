@@ -1,6 +1,5 @@
 //! One HTTPS connection to one relay, inside a WebSocket to a bridge.
 
-use std::io;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -11,25 +10,15 @@ use hyper_util::rt::TokioIo;
 use qmix_http::{ConnectionError, RequestSender, receive_health_list, send_request, start_tls};
 use qmix_protocol::directory::RelayDescriptor;
 use qmix_source_core::{HealthList, HealthQuery, MemberRequest};
+use tokio::io::DuplexStream;
 use wasm_bindgen_futures::spawn_local;
-use ws_stream_wasm::{WsMeta, WsStream};
 
 use crate::bridges::Bridge;
-
-pub async fn open_web_socket(bridge: &Bridge, path: &str) -> Result<WsStream, ConnectionError> {
-    match WsMeta::connect(format!("{}{path}", bridge.url), None).await {
-        Ok((_, stream)) => Ok(stream),
-        Err(error) => {
-            let cause = io::Error::other(error.to_string());
-            Err(ConnectionError::Connect { address: bridge.url.clone(), cause })
-        }
-    }
-}
 
 /// A stream of bytes that the bridge can read and change. Dropping it closes it.
 pub struct Socket {
     bridge: Rc<Bridge>,
-    stream: WsStream,
+    stream: DuplexStream,
 }
 
 impl Socket {
@@ -38,8 +27,9 @@ impl Socket {
         relay: &RelayDescriptor,
     ) -> Result<Self, ConnectionError> {
         bridge.record_attempt();
-        let stream =
-            open_web_socket(&bridge, &format!("/connect/{}", relay.public_address)).await?;
+        let address = &relay.public_address;
+        let stream = (bridge.sockets.connect(address).await)
+            .map_err(|cause| ConnectionError::Connect { address: address.clone(), cause })?;
         Ok(Self { bridge, stream })
     }
 
@@ -49,7 +39,7 @@ impl Socket {
         health_query: Option<HealthQuery>,
     ) -> Result<(Connection, HealthList), ConnectionError> {
         let Self { bridge, stream } = self;
-        let mut stream = start_tls(stream.into_io(), relay, health_query).await?;
+        let mut stream = start_tls(stream, relay, health_query).await?;
         let health_list = receive_health_list(&mut stream, relay).await?;
         bridge.record_answer();
         let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;

@@ -39,6 +39,14 @@ pub fn create_rng() -> BoxedRng {
     Box::new(OsRng.unwrap_err())
 }
 
+pub async fn run_with_timeout<T>(timeout: Duration, future: impl Future<Output = T>) -> Option<T> {
+    tokio::select! {
+        biased;
+        output = future => Some(output),
+        () = sleep(timeout) => None,
+    }
+}
+
 impl Driver {
     pub fn new(bridges: Rc<Bridges>, mirror: Rc<Mirror>, outbox: Outbox) -> Self {
         Self { start_instant: Instant::now(), bridges, mirror, outbox }

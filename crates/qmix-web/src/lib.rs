@@ -11,6 +11,7 @@ mod driver;
 mod mirror;
 mod outbox;
 mod scheduler;
+mod socket_pool;
 
 use std::rc::Rc;
 use std::sync::Arc;

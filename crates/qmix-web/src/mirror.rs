@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use gloo_timers::future::sleep;
 use js_sys::Uint8Array;
 use qmix_protocol::directory::{
     Authorities, Directory, DirectoryError, MAX_DIRECTORY_BYTES, SignedDirectory,
@@ -17,7 +16,7 @@ use wasm_bindgen_futures::spawn_local;
 
 use crate::HostError;
 use crate::bridges::{Bridge, Bridges};
-use crate::connection::open_web_socket;
+use crate::driver::run_with_timeout;
 use crate::outbox::Storage;
 
 /// Limit on the time without a message.
@@ -91,8 +90,7 @@ impl Mirror {
 
     /// Like [`Self::import_file`], for the file of `bridge`. Stops as soon as that shows the known version.
     async fn download_file(&self, bridge: &Bridge) -> bool {
-        let connect = run_with_timeout(STALL_TIMEOUT, open_web_socket(bridge, "/directory"));
-        let Some(Ok(mut stream)) = connect.await else { return false };
+        let Some(mut stream) = bridge.sockets.open_socket("/directory").await else { return false };
         let (known, mut file) = (self.get_directory(), Vec::new());
         while let Some(Some(message)) = run_with_timeout(STALL_TIMEOUT, stream.next()).await {
             file.extend_from_slice(message.as_ref());
@@ -110,12 +108,4 @@ fn verify_file(authorities: &Authorities, file: &[u8]) -> Result<Directory, Dire
     let mut signed = SignedDirectory::decode(file)?;
     signed.remove_foreign_signatures(authorities);
     signed.verify(authorities)
-}
-
-async fn run_with_timeout<T>(timeout: Duration, future: impl Future<Output = T>) -> Option<T> {
-    tokio::select! {
-        biased;
-        output = future => Some(output),
-        () = sleep(timeout) => None,
-    }
 }
