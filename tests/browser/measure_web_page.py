@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
 import pytest
-from playwright.sync_api import Browser, Page
+from playwright.sync_api import Browser, Page, expect
 
 from ..conftest import Devnet
 from .source_page import fill_form
@@ -66,6 +66,8 @@ def test_measure_page(devnet: Devnet, browser: Browser, page: Page, factor: int)
         page.goto((devnet.path / "page.html").as_uri(), wait_until="domcontentloaded")
         usable_ms = page.evaluate(USABLE_TIME_SCRIPT)
         [worker] = page.workers
+        # The first packet also verifies the epoch's keys.
+        expect(page.locator("#cover-count")).not_to_have_text("0")
         worker.evaluate(MONITOR_SCRIPT)
         fill_form(page, "newsroom-3999", "")
         page.evaluate(MONITOR_SCRIPT)

@@ -25,10 +25,11 @@ impl Socket {
     pub async fn open(
         bridge: Rc<Bridge>,
         relay: &RelayDescriptor,
+        is_urgent: bool,
     ) -> Result<Self, ConnectionError> {
         bridge.record_attempt();
         let address = &relay.public_address;
-        let stream = (bridge.sockets.connect(address).await)
+        let stream = (bridge.sockets.connect(address, is_urgent).await)
             .map_err(|cause| ConnectionError::Connect { address: address.clone(), cause })?;
         Ok(Self { bridge, stream })
     }

@@ -149,7 +149,9 @@ impl Resources<'_> {
         id: ConnectionId,
         relay: &RelayDescriptor,
     ) -> Result<(), TransportError> {
-        let socket = Socket::open(self.driver.bridges.choose_bridge(), relay).await?;
+        // A slot's packet, tip or cover, goes before queries.
+        let is_urgent = self.main_entry.is_some();
+        let socket = Socket::open(self.driver.bridges.choose_bridge(), relay, is_urgent).await?;
         self.sockets.borrow_mut().insert(id, socket);
         Ok(())
     }

@@ -50,9 +50,14 @@ impl SocketPool {
         Some(run_with_timeout(STEP_TIMEOUT, connect).await?.ok()?.1)
     }
 
-    /// Returns a TCP connection to `address`, which ends when it is dropped.
-    pub async fn connect(self: &Rc<Self>, address: &str) -> io::Result<DuplexStream> {
-        let socket = self.take_socket().await;
+    /// Returns a TCP connection to `address`, which ends when it is dropped. With `is_urgent`, it gets
+    /// a socket before the connections that wait already.
+    pub async fn connect(
+        self: &Rc<Self>,
+        address: &str,
+        is_urgent: bool,
+    ) -> io::Result<DuplexStream> {
+        let socket = self.take_socket(is_urgent).await;
         let mut socket = socket.ok_or_else(|| io::Error::other("the bridge does not answer"))?;
         let (near_end, far_end) = tokio::io::duplex(MAX_MESSAGE_BYTES);
         let (pool, address) = (self.clone(), address.to_owned());
@@ -65,13 +70,16 @@ impl SocketPool {
     }
 
     /// Returns whichever comes first of a used and a new socket.
-    async fn take_socket(self: &Rc<Self>) -> Option<PooledSocket> {
+    async fn take_socket(self: &Rc<Self>, is_urgent: bool) -> Option<PooledSocket> {
         self.idle_sockets.borrow_mut().retain(PooledSocket::is_usable);
         if let Some(socket) = self.idle_sockets.borrow_mut().pop() {
             return Some(socket);
         }
         let (sender, receiver) = oneshot::channel();
-        self.waiters.borrow_mut().push_back(sender);
+        match is_urgent {
+            true => self.waiters.borrow_mut().push_front(sender),
+            false => self.waiters.borrow_mut().push_back(sender),
+        }
         if !self.is_opening.replace(true) {
             spawn_local(self.clone().open_sockets());
         }

@@ -34,7 +34,7 @@ pub(super) struct BridgeArguments {
     /// Write the JSON report to this file
     #[arg(long, value_name = "FILE")]
     report: PathBuf,
-    /// Packets to forward, each on a new connection
+    /// Packets to forward, each on a new WebSocket, although a page reuses them
     #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(1..))]
     packets: u32,
     /// Connections that are open at the same time
@@ -108,8 +108,9 @@ async fn answer_requests(mut stream: TcpStream) -> Result<()> {
 }
 
 async fn post_packet(bridge: String, relay: SocketAddr) -> Result<()> {
-    let url = format!("ws://{bridge}/connect/{relay}");
+    let url = format!("ws://{bridge}/connect");
     let (mut socket, _) = client_async(url, connect_tcp(&bridge, None).await?).await?;
+    socket.send(Message::text(relay.to_string())).await?;
     for (request_length, response_length) in EXCHANGES {
         let (byte, mut response) = (rand::random::<u8>(), Vec::new());
         socket.send(Message::binary(vec![byte; request_length])).await?;

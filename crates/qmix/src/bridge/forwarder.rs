@@ -1,21 +1,22 @@
-//! Copies bytes between a WebSocket and a relay's TCP connection.
+//! Copies bytes between a WebSocket and one TCP connection to a relay after another.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::{Context, bail, ensure};
 use bytes::{Bytes, BytesMut};
-use futures_util::{SinkExt, StreamExt};
+use futures_util::{SinkExt, Stream, StreamExt};
 use qmix_client::connection::connect_tcp;
 use qmix_relay::accept_connections;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::timeout;
-use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::handshake::server::{ErrorResponse, Request};
 use tokio_tungstenite::tungstenite::http::StatusCode;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::tungstenite::{Error, Message};
 use tokio_tungstenite::{WebSocketStream, accept_hdr_async_with_config};
 
 type WebSocket = WebSocketStream<TcpStream>;
@@ -36,6 +37,8 @@ pub struct Routes {
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     pub max_connection_count: usize,
+    /// The connections to relays that one WebSocket may carry.
+    pub max_reuse_count: usize,
     /// The bytes that one connection may send to its relay.
     pub max_upload_bytes: usize,
     /// The bytes that one connection may receive from its relay.
@@ -51,6 +54,7 @@ impl Limits {
         Self {
             // A connection has two sockets, and a third while it tries a second IP address.
             max_connection_count: (max_file_count / 3).min(20_000) as usize,
+            max_reuse_count: 256,
             max_upload_bytes: 1 << 20,
             max_download_bytes: 32 << 20,
             step_timeout: Duration::from_secs(10),
@@ -60,7 +64,7 @@ impl Limits {
 }
 
 enum Target {
-    Relay(String),
+    Relays,
     Directory(Bytes),
 }
 
@@ -94,12 +98,7 @@ impl Forwarder {
         let step_timeout = self.limits.step_timeout;
         let (mut socket, target) = timeout(step_timeout, self.accept_websocket(stream)).await??;
         match target {
-            Target::Relay(address) => {
-                let connect = connect_tcp(&address, self.proxy.as_deref());
-                if let Ok(Ok(relay)) = timeout(step_timeout, connect).await {
-                    drop(self.copy_bytes(&mut socket, relay).await);
-                }
-            }
+            Target::Relays => drop(self.forward_connections(&mut socket).await),
             Target::Directory(file) => {
                 for chunk in file.chunks(MAX_MESSAGE_BYTES) {
                     socket.send(Message::Binary(file.slice_ref(chunk))).await?;
@@ -132,36 +131,56 @@ impl Forwarder {
 
     /// Ignores the start of `path`, which a reverse proxy may keep.
     fn find_target(&self, path: &str) -> Option<Target> {
-        let routes = self.routes.borrow();
-        match path.rsplit_once("/connect/") {
-            Some((_, address)) => routes.relay_addresses.get(address).cloned().map(Target::Relay),
-            None => (path.ends_with("/directory"))
-                .then(|| Target::Directory(routes.directory_file.clone())),
+        match path.rsplit_once('/')?.1 {
+            "connect" => Some(Target::Relays),
+            "directory" => Some(Target::Directory(self.routes.borrow().directory_file.clone())),
+            _ => None,
         }
     }
 
-    /// Returns when either side closes or exceeds its limit.
+    /// A browser opens only one WebSocket to a host at a time, so it reuses each. A text message starts
+    /// a connection with an address, or ends it if it is empty. The bridge reports each end once.
+    async fn forward_connections(&self, socket: &mut WebSocket) -> anyhow::Result<()> {
+        for _ in 0..self.limits.max_reuse_count {
+            let mut remaining_bytes = self.limits.max_upload_bytes;
+            // The client may have sent more before it learned of the previous connection's end.
+            let address = loop {
+                match receive_message(socket, &mut remaining_bytes).await? {
+                    Message::Text(text) if !text.is_empty() => break text,
+                    _ => {}
+                }
+            };
+            let is_listed = self.routes.borrow().relay_addresses.contains(address.as_str());
+            ensure!(is_listed, "the directory does not list the address");
+            let connect = connect_tcp(&address, self.proxy.as_deref());
+            if let Ok(Ok(relay)) = timeout(self.limits.step_timeout, connect).await {
+                self.copy_bytes(socket, relay).await?;
+            }
+            socket.send(Message::text("")).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns when either side ends the connection. Fails if the client breaks the protocol or a limit.
     async fn copy_bytes(&self, socket: &mut WebSocket, mut relay: TcpStream) -> anyhow::Result<()> {
         let (mut sink, mut messages) = socket.split();
         let (reader, mut writer) = relay.split();
         let upload = async {
-            let mut byte_count = 0;
-            while let Some(message) = messages.next().await.transpose()? {
-                byte_count += FRAME_HEADER_BYTES + message.len();
-                match message {
-                    _ if byte_count > self.limits.max_upload_bytes => break,
+            let mut remaining_bytes = self.limits.max_upload_bytes;
+            loop {
+                match receive_message(&mut messages, &mut remaining_bytes).await? {
                     // A relay that has stopped reading may have sent an answer, which must arrive.
                     Message::Binary(bytes) => drop(writer.write_all(&bytes).await),
                     Message::Ping(_) | Message::Pong(_) => {}
-                    _ => break,
+                    Message::Text(text) if text.is_empty() => return Ok(()),
+                    _ => bail!("expected bytes or the end of the connection"),
                 }
             }
-            Ok(())
         };
         let download = async {
             let mut reader = reader.take(self.limits.max_download_bytes);
             let mut buffer = BytesMut::with_capacity(INITIAL_BUFFER_BYTES);
-            while reader.read_buf(&mut buffer).await? > 0 {
+            while let Ok(1..) = reader.read_buf(&mut buffer).await {
                 let was_full = buffer.len() == buffer.capacity();
                 let bytes = Bytes::copy_from_slice(&buffer);
                 buffer.clear();
@@ -179,8 +198,19 @@ impl Forwarder {
     }
 }
 
+/// Charges the message to `remaining_bytes`.
+async fn receive_message(
+    messages: &mut (impl Stream<Item = Result<Message, Error>> + Unpin),
+    remaining_bytes: &mut usize,
+) -> anyhow::Result<Message> {
+    let message = messages.next().await.context("the client has closed")??;
+    let result = remaining_bytes.checked_sub(FRAME_HEADER_BYTES + message.len());
+    *remaining_bytes = result.context("the client has exceeded max_upload_bytes")?;
+    Ok(message)
+}
+
 fn build_refusal() -> ErrorResponse {
-    let text = "expected /directory, or /connect/HOST:PORT with a relay's address in the directory";
+    let text = "expected the path /connect or /directory";
     let mut response = ErrorResponse::new(Some(text.into()));
     *response.status_mut() = StatusCode::FORBIDDEN;
     response

@@ -33,8 +33,8 @@ async fn bind_loopback() -> TcpListener {
     TcpListener::bind("127.0.0.1:0").await.unwrap()
 }
 
-fn format_path(relay: &TcpListener) -> String {
-    format!("/connect/{}", relay.local_addr().unwrap())
+fn format_address(relay: &TcpListener) -> Message {
+    Message::text(relay.local_addr().unwrap().to_string())
 }
 
 fn build_bytes(length: usize) -> Bytes {
@@ -60,10 +60,16 @@ impl Fixture {
 
     /// Returns both ends of a forwarded connection.
     async fn open_tunnel(&self) -> (WebSocket, TcpStream) {
-        let mut socket = self.open_websocket(&format_path(&self.relay)).await.unwrap();
-        let mut relay = self.relay.accept().await.unwrap().0;
-        assert_forwarding(&mut socket, &mut relay).await;
+        let mut socket = self.open_websocket("/connect").await.unwrap();
+        let relay = self.connect_relay(&mut socket).await;
         (socket, relay)
+    }
+
+    async fn connect_relay(&self, socket: &mut WebSocket) -> TcpStream {
+        socket.send(format_address(&self.relay)).await.unwrap();
+        let mut relay = self.relay.accept().await.unwrap().0;
+        assert_forwarding(socket, &mut relay).await;
+        relay
     }
 
     async fn assert_refused(&self, path: &str) {
@@ -75,6 +81,10 @@ impl Fixture {
 async fn assert_forwarding(socket: &mut WebSocket, relay: &mut TcpStream) {
     socket.send(Message::binary(vec![7])).await.unwrap();
     assert_eq!(relay.read_u8().await.unwrap(), 7);
+}
+
+async fn receive_message(socket: &mut WebSocket) -> Message {
+    timeout(TIMEOUT, socket.next()).await.unwrap().unwrap().unwrap()
 }
 
 async fn read_until_closed(socket: &mut WebSocket) -> Vec<u8> {
@@ -117,15 +127,40 @@ async fn bytes_pass_unchanged_and_the_last_ones_precede_the_close() {
 #[tokio::test]
 async fn only_addresses_of_the_current_directory_are_reachable() {
     let (fixture, unlisted) = (Fixture::start(build_limits()).await, bind_loopback().await);
-    let listed_path = format_path(&fixture.relay);
-    let both = format!("{listed_path}{}", format_path(&unlisted));
-    for path in [&format_path(&unlisted), &both, &format!("{listed_path}/"), "/connect/", "/"] {
+    for path in ["/connect/", "/reconnect", "/"] {
         fixture.assert_refused(path).await;
     }
-    fixture.open_websocket(&format!("/prefix{listed_path}")).await.unwrap();
+    let mut socket = fixture.open_websocket("/prefix/connect").await.unwrap();
+    socket.send(format_address(&unlisted)).await.unwrap();
+    assert!(receive_message(&mut socket).await.is_close());
     assert!(unlisted.accept().now_or_never().is_none());
+
+    let (mut socket, relay) = fixture.open_tunnel().await;
     fixture.routes.send_modify(|routes| routes.relay_addresses.clear());
-    fixture.assert_refused(&listed_path).await;
+    drop(relay);
+    assert_eq!(receive_message(&mut socket).await, Message::text(""));
+    socket.send(format_address(&fixture.relay)).await.unwrap();
+    assert!(receive_message(&mut socket).await.is_close());
+    assert!(fixture.relay.accept().now_or_never().is_none());
+}
+
+#[tokio::test]
+async fn websocket_carries_one_connection_after_another_up_to_its_limit() {
+    let fixture = Fixture::start(Limits { max_reuse_count: 3, ..build_limits() }).await;
+    let (mut socket, mut relay) = fixture.open_tunnel().await;
+    socket.send(Message::text("")).await.unwrap();
+    assert_eq!(receive_message(&mut socket).await, Message::text(""));
+    assert_eq!(count_bytes_until_closed(&mut relay).await, 0);
+
+    drop(fixture.connect_relay(&mut socket).await);
+    assert_eq!(receive_message(&mut socket).await, Message::text(""));
+    // These crossed the bridge's message, and must not reach the next connection.
+    for message in [Message::binary(vec![1]), Message::text("")] {
+        socket.send(message).await.unwrap();
+    }
+    drop(fixture.connect_relay(&mut socket).await);
+    assert_eq!(receive_message(&mut socket).await, Message::text(""));
+    assert!(receive_message(&mut socket).await.is_close());
 }
 
 #[tokio::test]
