@@ -24,6 +24,9 @@ from .web_page import (
 
 TEXT = "Die Prüfung wurde geändert. <b>🕵</b>"
 
+# Together with the marker for the browser, this lets the tests run beside the other pages' tests.
+pytestmark = pytest.mark.xdist_group("web_page")
+
 
 @pytest.fixture
 def site_url(tmp_path: Path) -> Iterator[str]:
