@@ -169,3 +169,9 @@ The limits are for the median, with instant machines and unlimited bandwidth. Th
 The slowest member was relay-0-2-5, on machine 2. It held each batch for 1.14 s, and the median member for 0.17 s: 0.41 s for its links, 0.04 s computing, 0.60 s for a core and 0.08 s for its disk. Its host took 45% of the machine's processor time.
 
 **A client machine was starved, so the tips' times may not be the network's** (1 findings): machine 26: steal_percent reached 51, from 30 s on.
+
+## With direct joins, the signed status and coded downloads
+
+The simulator now carries 3,500 tips/s under `flood` with `stall`. Do real relays, and do they carry 2,500 on the worst
+links? The constants of the default rate depend on that. And what does a relay's processor do at that load, on a machine
+of its own?
