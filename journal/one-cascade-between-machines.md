@@ -175,3 +175,32 @@ The slowest member was relay-0-2-5, on machine 2. It held each batch for 1.14 s,
 The simulator now carries 3,500 tips/s under `flood` with `stall`. Do real relays, and do they carry 2,500 on the worst
 links? The constants of the default rate depend on that. And what does a relay's processor do at that load, on a machine
 of its own?
+
+The method is the same, on other machines. All runs had `flood` with `stall`, and none lost or repeated a tip. In each, one
+client machine lost over half of its processor time for a while. 904b131f has ten direct joins, and the old admission rules with
+the rate set 2% above the load.
+
+| Build | Links | Tips/s | Saved | Submission to inbox: half / 99% / last | Last from the receipt | Connections per tip | Most that a relay's host took |
+|---|---|---|---|---|---|---|---|
+| 904b131f | Ordinary | 3,500 | **99.83%** | 24.5 / 29.6 / **34.7 s** | 27.2 s | 1.45 | 18% |
+| 904b131f | Worst | 2,500 | **77%** | 25.4 / 34.5 / 41.4 s | **31.7 s** | 2.26 | 32% |
+
+| Critical path, mean seconds | Total | Link delay | Waiting for the link | Computing | Waiting for a core | Disk | Timers | Unexplained |
+|---|---|---|---|---|---|---|---|---|
+| 904b131f, ordinary | 15.97 | 5.98 | 6.27 | 0.70 | 1.52 | 0.10 | 0.28 | 1.11 |
+| 904b131f, worst | 18.49 | 9.72 | 5.16 | 0.70 | 2.18 | 0.13 | 0.32 | 0.29 |
+
+So 3,500 no longer breaks the cascade down, but real relays took 5 s longer than the simulator. The ordinary links had no
+configured loss and still sent 7.9% parity, so the flood caused loss.
+
+`perf record -e cpu-clock` ran on every machine for 20 s of the first run. These are µs per tip of the five honest members, for the 700
+busiest functions of each machine. Two full lanes and the cover make a tip about 1.5 packets.
+
+| Threads | Entry | Middle | Exit |
+|---|---|---|---|
+| Mixing and signatures | 291 | 331 | 256 |
+| Of that, the X25519 kernel | 153 | 170 | 131 |
+| Links | 98 | 108 | 81 |
+| TLS, HTTP and the clients' requests | 180 | 22 | 106 |
+| The member's state machine | 27 | 26 | 23 |
+| In all | 601 | 489 | 468 |
