@@ -12,6 +12,7 @@ use zeroize::Zeroizing;
 
 use crate::committee::{Committee, Signer};
 pub use crate::config::MemberConfig;
+use crate::directory::Parameters;
 use crate::driver::{Action, BlobReader, Event, Job, JobOutput, RecordKey, Table, Work};
 pub use crate::encoding::encode;
 use crate::ids::{BatchNumber, GroupIndex, MemberIndex, MemberSet, Peer, Time};
@@ -61,6 +62,13 @@ impl Context {
 
     pub fn committee(&self) -> &Arc<Committee> {
         &self.config.signer.committee
+    }
+
+    /// Returns the cascade's parameters in the newest directory, whose `admission_rate` may differ from
+    /// that at the start.
+    pub fn get_current_parameters(&self) -> &Parameters {
+        let cascade = self.config.directory.get_cascade(self.committee().cascade);
+        cascade.map_or(&self.config.parameters, |cascade| &cascade.parameters)
     }
 
     pub fn own_index(&self) -> MemberIndex {

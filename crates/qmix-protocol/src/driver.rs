@@ -114,6 +114,9 @@ pub enum Action {
         to: Peer,
         object: ObjectId,
     },
+    /// Gives the bytes per second of the cascade's packets, or `None` while the member catches up, as it
+    /// does at its start. See [`crate::link_share::LinkShare::compute_mean_rate`]. A driver may ignore it.
+    SetLoad(Option<f64>),
     /// Starts at once, on any thread; the driver answers with [`Input::JobFinished`].
     RunJob(Job),
     Emit(Event),

@@ -347,6 +347,10 @@ impl World {
                 self.schedule_process_event(node, time, ProcessEvent::FinishJob(job));
                 return Ok(());
             }
+            Action::SetLoad(load) if let Some(hardware) = &mut self.hardware => {
+                hardware.set_load(node, load);
+                return Ok(());
+            }
             Action::CancelShards { to, object } => {
                 self.cancel_shards(node, to, object);
                 return Ok(());

@@ -13,15 +13,16 @@ use crate::report::Report;
 use crate::window::RETRY_INTERVAL;
 use crate::{entry, handoff};
 
-/// A resynchronization resends blocks and certificates, so a peer gets at most one in this time.
-const RESYNCHRONIZATION_INTERVAL: Duration = Duration::from_millis(500);
+/// A resynchronization resends blocks ahead of all batches, so a peer gets one per `RETRY_INTERVAL`. It
+/// may be this far ahead of that rate, because a restart and its new connections cause several.
+const RESYNCHRONIZATION_BURST: Duration = RETRY_INTERVAL.saturating_mul(2);
 
 impl RunningMember {
     pub fn answer_resynchronization_requests(&mut self, context: &mut Context) {
         for peer in self.resynchronization_requests.clone() {
             let limit = self.resynchronization_limits.entry(peer).or_default();
-            if context.is_due(limit.get_ready_time(Duration::ZERO)) {
-                limit.consume(context.now, RESYNCHRONIZATION_INTERVAL);
+            if context.is_due(limit.get_ready_time(RESYNCHRONIZATION_BURST)) {
+                limit.consume(context.now, RETRY_INTERVAL);
                 self.resynchronization_requests.remove(&peer);
                 self.handle_connected(context, peer);
             }

@@ -2,6 +2,7 @@
 
 mod completeness;
 mod dispatch;
+mod load;
 mod objects;
 mod running;
 mod status_rounds;

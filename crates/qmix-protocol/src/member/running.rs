@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use super::completeness::RequiredBatches;
+use super::load::LoadEstimate;
 use super::watchdog::Watchdog;
 use crate::agreement::{self, Agreement};
 use crate::api::{MemberStatus, RefusalReason};
@@ -49,6 +50,7 @@ pub struct RunningMember {
     pub peer_blocklist: PeerBlocklist,
     pub catch_up: CatchUp,
     watchdog: Watchdog,
+    pub load: LoadEstimate,
     pub next_retry: Time,
     pub resynchronization_requests: BTreeSet<Peer>,
     pub resynchronization_limits: BTreeMap<Peer, RateLimit>,
@@ -132,6 +134,7 @@ impl RunningMember {
             peer_blocklist: PeerBlocklist::default(),
             catch_up: CatchUp::default(),
             watchdog: Watchdog::default(),
+            load: LoadEstimate::default(),
             next_retry: context.now + RETRY_INTERVAL,
             resynchronization_requests: BTreeSet::new(),
             resynchronization_limits: BTreeMap::new(),
@@ -282,6 +285,7 @@ impl RunningMember {
             self.advance_checkpoint(context, checkpoint);
         }
         self.update_required_batches(context);
+        self.poll_load(context);
         self.watermarks.stamp_actions(context, self.ledger.next_batch);
         self.resources.observe_actions(context.now, &context.actions);
         // Each module may have enabled one that was polled before it.

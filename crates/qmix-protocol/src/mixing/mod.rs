@@ -75,6 +75,11 @@ impl Mixer {
         self.batches.get(&batch).is_some_and(|batch| batch.position.is_some())
     }
 
+    /// Iterates over the bytes of each unretired batch, which are 0 until it is filtered.
+    pub fn iter_input_sizes(&self) -> impl Iterator<Item = usize> {
+        self.batches.values().map(Batch::count_input_bytes)
+    }
+
     /// Takes the packets of an announced batch.
     pub fn add_input(&mut self, batch: BatchNumber, packets: Vec<Bytes>) {
         if let Some(batch) = self.batches.get_mut(&batch) {

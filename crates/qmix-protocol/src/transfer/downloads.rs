@@ -142,10 +142,7 @@ fn is_push_expected(context: &Context, retired_batch: BatchNumber, object: Objec
 /// of the packets that the cascade admits in `UNRESERVED_WAIT_COUNT` times `max_batch_wait_ms`, with
 /// their cover. See `journal/memory.md`.
 fn compute_unreserved_limit(context: &Context) -> usize {
-    let (config, committee) = (&context.config, context.committee());
-    // `admission_rate` may change between directory versions.
-    let cascade = config.directory.get_cascade(committee.cascade);
-    let parameters = cascade.map_or(&config.parameters, |cascade| &cascade.parameters);
+    let (parameters, committee) = (context.get_current_parameters(), context.committee());
     let wait_ms = parameters.max_batch_wait_ms.max(parameters.min_batch_interval_ms);
     let seconds = UNRESERVED_WAIT_COUNT * f64::from(wait_ms) / 1e3;
     let packet_count = parameters.compute_peak_packet_rate(committee.layout) * seconds;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::requests::RequestBudgets;
 use super::route::{is_push_receiver, is_shard_sender, may_send};
 use super::{ErasureCode, Fragment, JobOutput, Message, ObjectId, Part, SendKind};
 use crate::blob::Blob;
@@ -55,6 +56,7 @@ fn list_push_receivers(context: &Context, object: ObjectId) -> Vec<Peer> {
 #[derive(Debug, Default)]
 pub struct Uploads {
     uploads: BTreeMap<ObjectId, Upload>,
+    pub budgets: RequestBudgets,
 }
 
 impl Uploads {
@@ -101,7 +103,14 @@ impl Uploads {
                     Some(_) if disconnected_peers.remove(&from) => SendKind::Replacement,
                     Some(_) => SendKind::Repeat,
                 };
-                send_fragment(context, from, object, fragment, received, kind);
+                let shards = (0..).zip(&fragment.shards);
+                let unsent = shards.filter(|(index, _)| received.binary_search(index).is_err());
+                let byte_count = unsent.map(|(_, shard)| shard.len()).sum();
+                match self.budgets.admit_request(context, from, object, kind, byte_count) {
+                    Some(kind) => send_fragment(context, from, object, fragment, received, kind),
+                    None => context
+                        .send(from, Message::Header { object, header: fragment.header.clone() }),
+                }
             }
         } else if let Some(blob) = blob {
             let waiting_peers = &mut self.uploads.entry(object).or_default().waiting_peers;

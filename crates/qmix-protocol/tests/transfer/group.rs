@@ -10,7 +10,7 @@ use qmix_protocol::blob::{Blob, BlobId, Manifest};
 use qmix_protocol::committee::{Committee, Signer};
 use qmix_protocol::context::{Context, MemberConfig};
 use qmix_protocol::directory::{Cascade, CascadeState, Directory, Parameters};
-use qmix_protocol::driver::{BlobReader, JobOutput};
+use qmix_protocol::driver::{BlobReader, Job, JobOutput};
 use qmix_protocol::transfer::{ErasureCode, Fragment, Message, Missing, ObjectId, Part, Transfers};
 use qmix_protocol::{Action, BatchNumber, CascadeId, GroupIndex, MemberIndex, Peer, Time};
 use rand::{RngCore, SeedableRng};
@@ -72,6 +72,26 @@ pub struct Node {
     pub received_request_count: usize,
     /// Messages to it are lost.
     pub is_disconnected: bool,
+}
+
+impl Node {
+    fn run_job(&mut self, job: Job) {
+        let JobOutput::Transfer(output) = (job.function)(&EmptyDisk) else {
+            panic!("the job belongs to another module")
+        };
+        let decoded = self.transfers.handle_job(&mut self.context, output);
+        self.decoded.extend(decoded.map(|(_, blob)| blob));
+    }
+
+    /// Runs the queued jobs, and keeps the other actions queued.
+    pub fn run_jobs(&mut self) {
+        for action in self.context.take_actions().0 {
+            match action {
+                Action::RunJob(job) => self.run_job(job),
+                action => self.context.actions.push(action),
+            }
+        }
+    }
 }
 
 pub struct Group(Vec<Node>);
@@ -189,13 +209,7 @@ impl Group {
                 Action::CancelShards { to, object } => {
                     node.cancellations.push((to.member.0, object))
                 }
-                Action::RunJob(job) => {
-                    let JobOutput::Transfer(output) = (job.function)(&EmptyDisk) else {
-                        panic!("the job belongs to another module")
-                    };
-                    let decoded = node.transfers.handle_job(&mut node.context, output);
-                    node.decoded.extend(decoded.map(|(_, blob)| blob));
-                }
+                Action::RunJob(job) => node.run_job(job),
                 _ => {}
             }
         }

@@ -8,3 +8,4 @@ mod heartbeats;
 mod limits;
 mod plan;
 mod push;
+mod requests;

@@ -285,6 +285,7 @@ impl Driver {
                     let publish = move || buckets.publish_output(&certificate);
                     effects.push(self.writes.defer_write(Target::Certificates, publish));
                 }
+                Action::SetLoad(load) => self.transport.set_load(load),
                 Action::RunJob(job) => jobs.push(job),
                 Action::Emit(event) => effects.push(Effect::Emit(event)),
             }

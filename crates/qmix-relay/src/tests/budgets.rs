@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use qmix_client::connection::Connection;
 use qmix_netem::LinkSettings;
+use qmix_protocol::Action;
 use qmix_protocol::context::encode;
 use qmix_protocol::message::MAX_BULK_MESSAGE_BYTES;
 use quinn::crypto::rustls::QuicClientConfig;
@@ -129,6 +130,25 @@ async fn fast_peer_gets_only_its_share_of_the_downlink() {
         assert!(byte_count < max_bytes, "relay {index} sent {byte_count} bytes");
     }
     assert!(receiver.get_handle().services.metrics.throttled_frames.get() > 0);
+}
+
+/// On a full link of 20 Mbit/s, the peer's share is 600 kB/s.
+#[tokio::test(flavor = "multi_thread")]
+async fn peer_gets_half_of_its_share_while_the_batches_are_small() {
+    const RECEIVER: usize = GROUP_SIZE + 1;
+    let (network, start) = (Network::new(), Instant::now());
+    let (receiver, probe) = start_relay(&network, RECEIVER, 20).await;
+    probe.queue_poll([Action::SetLoad(Some(0.0))]);
+    wait_until("the poll", || probe.polls.lock().is_empty()).await;
+    let (_sender, sender_probe) = start_relay(&network, GROUP_SIZE, 10_000).await;
+    wait_until("the link", || sender_probe.count_connections(RECEIVER) > 0).await;
+    let shards = (0..1000).map(|batch| build_message(batch, Some(SHARD_BYTES)));
+    sender_probe.queue_poll(shards.map(|shard| send_to(RECEIVER, shard)));
+    let throttled_frames = &receiver.get_handle().services.metrics.throttled_frames;
+    wait_until("a throttled frame", || throttled_frames.get() > 0).await;
+    let byte_count = probe.list_received(GROUP_SIZE, true).len() * SHARD_BYTES;
+    let max_bytes = 300e3 * (8.0 + start.elapsed().as_secs_f64());
+    assert!((byte_count as f64) < max_bytes, "the peer sent {byte_count} bytes");
 }
 
 /// At 200 Mbit/s, an upstream peer's share is 3 MB/s.

@@ -72,7 +72,7 @@ pub struct Probe {
     pub inputs: Mutex<Vec<Input>>,
     pub events: Mutex<Vec<Event>>,
     /// The result of each coming poll.
-    polls: Mutex<Vec<Vec<Action>>>,
+    pub polls: Mutex<Vec<Vec<Action>>>,
     pub is_disk_full: AtomicBool,
     /// Writes neither complete nor fail while it is set.
     pub is_disk_blocked: AtomicBool,

@@ -38,8 +38,10 @@ struct ClassBudget {
 pub struct ReceiveBudget {
     /// The bytes that the peer may send ahead of the member's reads.
     pub window_bytes: u32,
-    /// The peer's share for bulk messages, in bytes per second.
+    /// The peer's share for bulk messages on a full link, in bytes per second.
     pub bulk_rate: f64,
+    share: LinkShare,
+    link_rate: f64,
     /// Indexed by [`Class`].
     classes: [ClassBudget; 2],
 }
@@ -88,7 +90,7 @@ fn count_queued_bytes(body_length: usize) -> usize {
 impl ReceiveBudget {
     /// `link_rate` is the bandwidth of the member's link in bytes per second.
     pub fn new(config: &MemberConfig, peer: Peer, link_rate: f64) -> Self {
-        let LinkShare { mean_fraction, peak_fraction } =
+        let share @ LinkShare { mean_fraction, peak_fraction, .. } =
             LinkShare::new(&config.signer.committee, peer, get_own_position(config));
         let window_bytes = ((compute_rate(peak_fraction, link_rate) * WINDOW_SECONDS) as u32)
             .min(MAX_WINDOW_BYTES);
@@ -104,7 +106,12 @@ impl ReceiveBudget {
             rate_limit,
             queue_capacity: Arc::new(Semaphore::new(byte_count)),
         });
-        Self { window_bytes, bulk_rate, classes }
+        Self { window_bytes, bulk_rate, share, link_rate, classes }
+    }
+
+    pub fn set_load(&self, load: Option<f64>) {
+        let rate = self.share.compute_mean_rate(self.link_rate, load).max(ADJACENT_CONTROL_RATE);
+        self.classes[Class::Bulk as usize].rate_limit.set_rate(rate);
     }
 
     /// Waits until a new connection may get its window, which counts as received.

@@ -170,6 +170,11 @@ impl Transport {
         }
     }
 
+    /// Executes a [`qmix_protocol::Action::SetLoad`].
+    pub fn set_load(&self, load: Option<f64>) {
+        self.links.values().for_each(|link| link.budget.set_load(load));
+    }
+
     /// Closes the connections on which the member receives. Once a peer has reconnected, both
     /// members get an `Input::Connected`.
     pub fn close_inbound_connections(&self) {

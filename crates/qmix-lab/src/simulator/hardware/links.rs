@@ -67,6 +67,14 @@ impl Links {
         Self { machine_bytes_per_tick, downlink_bytes_per_tick, budgets, tick_count, queues }
     }
 
+    /// `get_mean_bytes` gets the sender and the bytes per tick of the receiver's link.
+    pub fn set_shares(&mut self, to: NodeIndex, get_mean_bytes: impl Fn(NodeIndex, f64) -> f64) {
+        for (from, budgets) in self.budgets.iter_mut().enumerate() {
+            budgets[to].get_allowance(self.tick_count);
+            budgets[to].limits.mean_bytes = get_mean_bytes(from, self.machine_bytes_per_tick[to]);
+        }
+    }
+
     pub fn queue_message(&mut self, path: Path, length: f64, scale: f64, message: Message) {
         let queued = QueuedMessage { message, encoded_length: (length * scale) as usize };
         self.queues.entry(path).or_default().push_message(queued);

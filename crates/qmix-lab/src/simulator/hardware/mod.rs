@@ -58,6 +58,8 @@ impl Default for Specification {
 pub struct Hardware {
     scale: f64,
     pub links: Links,
+    /// Indexed by sender and receiver.
+    shares: Vec<Vec<LinkShare>>,
     /// Indexed by node, as is `egress_bytes`.
     pub processors: Vec<Processor>,
     pub egress_bytes: Vec<f64>,
@@ -88,9 +90,13 @@ impl Hardware {
         let node_count = machines.len();
         let tick_seconds = TICK_INTERVAL.as_secs_f64();
         let tick_bytes: Vec<_> = machines.iter().map(|&(_, mbit)| count_tick_bytes(mbit)).collect();
+        let list_shares = |&(sender, _): &(Peer, _)| {
+            let receivers = machines.iter().map(|&(receiver, _)| receiver);
+            receivers.map(|to| LinkShare::new(&committees[to.group.index()], sender, to)).collect()
+        };
+        let shares: Vec<Vec<_>> = machines.iter().map(list_shares).collect();
         let get_limits = |(from, to): Path| {
-            let (sender, receiver) = (machines[from].0, machines[to].0);
-            let share = LinkShare::new(&committees[receiver.group.index()], sender, receiver);
+            let share = shares[from][to];
             let peak_bytes = share.peak_fraction * tick_bytes[from].min(tick_bytes[to]);
             PathLimits {
                 peak_bytes: peak_bytes.min(path_mbit.map_or(f64::INFINITY, count_tick_bytes)),
@@ -101,6 +107,7 @@ impl Hardware {
         Self {
             scale: scale.get().into(),
             links: Links::new(tick_bytes.clone(), get_limits),
+            shares,
             processors: (0..node_count).map(|_| Processor::new(cores * tick_seconds)).collect(),
             egress_bytes: vec![0.0; node_count],
         }
@@ -111,6 +118,13 @@ impl Hardware {
         let rates = &mut self.links.downlink_bytes_per_tick;
         rates.remove(&node);
         rates.extend(rate_mbit.map(|mbit| (node, count_tick_bytes(mbit))));
+    }
+
+    pub fn set_load(&mut self, node: NodeIndex, load: Option<f64>) {
+        let tick_load = load.map(|load| load * self.scale * TICK_INTERVAL.as_secs_f64());
+        self.links.set_shares(node, |from, link_bytes| {
+            self.shares[from][node].compute_mean_rate(link_bytes, tick_load)
+        });
     }
 
     pub fn queue_bulk_message(&mut self, path: Path, message: Message) {
@@ -144,6 +158,7 @@ impl Hardware {
     pub fn clear_node(&mut self, node: NodeIndex) {
         self.processors[node].clear_jobs();
         self.links.clear_node(node);
+        self.set_load(node, None);
     }
 
     pub fn advance_tick(&mut self) -> Completions {
