@@ -45,9 +45,10 @@ def record_passphrase(page: Page) -> str:
     return passphrase
 
 
-def enter_passphrase(page: Page, passphrase: str) -> None:
+def enter_passphrase(page: Page, passphrase: str, mailbox: str = "") -> None:
     page.get_by_role("button", name="Read answers").click()
     page.get_by_label("Your passphrase").fill(passphrase)
+    page.get_by_label("Who you wrote to").fill(mailbox)
     page.get_by_role("button", name="Show answers").click()
 
 

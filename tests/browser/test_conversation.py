@@ -23,7 +23,6 @@ from ..promise_check.network import start_network, wait_until
 from .conftest import get_launch_options
 from .socks_proxy import CountingProxy, run_proxy
 from .source_page import (
-    LONG_INTERVAL,
     enter_passphrase,
     fill_form,
     record_passphrase,
@@ -114,12 +113,12 @@ def test_conversation_through_both_pages_leaves_nothing_on_the_sources_disk(
             inbox.locator(".tip-row").click()
             expect(inbox.locator("#reader-text")).to_have_text(tip)
             send_reply(inbox, answers[0])
-            # This process keeps downloading although it is never asked for replies.
+            # This process keeps checking although it is never asked for replies.
             wait_for_download_rounds(url, 3)
 
         config = create_client_directory(devnet, tmp_path / "second")
         page.goto(start_server("source", "serve", "--config", config, *COVER_OPTION))
-        enter_passphrase(page, passphrase)
+        enter_passphrase(page, passphrase, mailbox)
         expect(page.locator("#replies .tip-text")).to_have_text(answers[:1])
         assert page.locator("#replies .tip-text *").count() == 0
         expect(page.locator("#replies strong")).to_have_text(mailbox)
@@ -169,23 +168,26 @@ def wait_for_download_rounds(url: str, round_count: int) -> None:
     )
 
 
-def open_replies_without_traffic(config: Path, proxy: CountingProxy, passphrase: str) -> list[str]:
-    """Returns the replies that a new process finds. Fails if any search causes a connection."""
-    with run_until_ready(
-        "source", "serve", "--config", config, "--cover-interval", LONG_INTERVAL
-    ) as url:
+def open_replies_after_one_round(config: Path, proxy: CountingProxy, passphrase: str) -> list[str]:
+    """Returns the replies that a new process finds. Fails if it connects before the first search,
+    or if any search after that one's round causes a connection."""
+    connection_count = proxy.connection_count
+    with run_until_ready("source", "serve", "--config", config, "--no-cover") as url:
+        assert not wait_until(lambda: proxy.connection_count > connection_count, 1)
+        other_passphrase = request_api(url, "passphrases", {})
+        request_api(url, "replies", {"passphrase": other_passphrase})
         wait_for_download_rounds(url, 1)
         connection_count = proxy.connection_count
         replies, unrelated_replies = (
             request_api(url, "replies", {"passphrase": words})["replies"]
-            for words in (passphrase, request_api(url, "passphrases", {}))
+            for words in (passphrase, other_passphrase)
         )
         assert unrelated_replies == []
         assert not wait_until(lambda: proxy.connection_count > connection_count, 1)
     return [reply["text"] for reply in replies]
 
 
-def test_commands_hold_a_conversation_and_opening_a_reply_causes_no_traffic(
+def test_commands_hold_a_conversation_and_opening_the_page_causes_no_traffic(
     cheating_devnet: CheatingDevnet,
     start_server: StartServer,
     tmp_path: Path,
@@ -212,11 +214,11 @@ def test_commands_hold_a_conversation_and_opening_a_reply_causes_no_traffic(
         proxy_line = f'proxy = "127.0.0.1:{proxy.server_address[1]}"\n'
         config = create_client_directory(devnet, tmp_path / "second", proxy_line)
         passphrase, expected = output.splitlines()[0], r"Thanks\x1b[2J\u{202e}."
-        # With this slow clock, only the download at the start is due during the test.
+        # With this slow clock, no scheduled round is due during the test.
         with monkeypatch.context() as environment:
             set_fake_time(environment, "+0 x0.001")
             assert wait_until(
-                lambda: open_replies_without_traffic(config, proxy, passphrase) == [expected],
+                lambda: open_replies_after_one_round(config, proxy, passphrase) == [expected],
                 TIMEOUT_SECONDS,
             )
 
@@ -228,3 +230,4 @@ def test_commands_hold_a_conversation_and_opening_a_reply_causes_no_traffic(
             lambda: bool(re.fullmatch(pattern, run_command(*arguments).stdout)), TIMEOUT_SECONDS
         )
         assert proxy.connection_count > connection_count
+        assert re.fullmatch(pattern, run_command(*arguments, "--from", mailbox).stdout)

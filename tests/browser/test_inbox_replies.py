@@ -97,7 +97,7 @@ def test_draft_survives_arrivals_and_an_oversized_one_is_refused(
     expect(page.locator(".open-tip").last).to_have_text("Tip 637")
 
 
-def test_replies_survive_a_kill_and_are_published_within_the_quota(
+def test_replies_survive_a_kill_and_are_published(
     page: Page, tmp_path: Path
 ) -> None:
     store, badge = tmp_path / "newsroom-0.inbox", page.locator(".reply .badge")
@@ -125,6 +125,7 @@ def test_replies_survive_a_kill_and_are_published_within_the_quota(
             page.locator("#reply-text").fill(QUESTION)
             page.locator("#send-reply").click()
             expect(badge).to_have_text("Queued")
+            expect(get_row(page, 1).locator(".thread-state")).to_have_text("Reply pending")
             page.locator("#reply-text").fill("A draft")
             page.screenshot(path=SCREENSHOTS / "inbox-reply-queued.png")
             os.kill(pid, signal.SIGKILL)
@@ -146,15 +147,12 @@ def test_replies_survive_a_kill_and_are_published_within_the_quota(
 
         with run_until_ready("newsroom", "serve", *arguments) as url:
             expect(badge).to_have_text("Published")
-            for sequence in [2, 16, 1]:
+            # The seventeenth reply exceeds the guaranteed quota.
+            for sequence in [2, 17, 1]:
                 get_row(page, sequence).click()
                 expect(badge).to_have_text("Published")
                 expect(get_row(page, sequence).locator(".thread-state")).to_have_text("Answered")
             expect(page.locator("#reply-text")).to_have_value("A draft")
-            get_row(page, 17).click()
-            expect(badge).to_have_text("Waiting for the daily quota")
-            expect(get_row(page, 17).locator(".thread-state")).to_have_text("Reply pending")
-            page.screenshot(path=SCREENSHOTS / "inbox-reply-quota.png")
             paths = ["export/json", "export/csv", "export/text", "threads/1", "tips?limit=50"]
             outputs = [page.request.get(f"{url}api/{path}").text() for path in paths]
     outputs.append(run_command("thread", "--tip=1", "--json").stdout)

@@ -21,7 +21,19 @@ const BLS_DOMAIN: &str = "qmix v1 identity bls";
 const FINGERPRINT_DOMAIN: &str = "qmix v1 identity fingerprint";
 
 /// An Ed25519 signature.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    zerocopy::IntoBytes,
+    zerocopy::Immutable,
+)]
+#[repr(C)]
 pub struct Signature(pub [u8; 64]);
 
 impl Signature {

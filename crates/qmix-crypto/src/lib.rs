@@ -23,6 +23,7 @@ pub mod packet;
 mod peeler;
 pub mod primitives;
 mod reply;
+pub mod retrieval;
 mod secret;
 mod sort;
 mod x25519;

@@ -6,6 +6,7 @@
 use argon2::{Algorithm, Argon2, Block, Params, Version};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::CryptoRng;
+use zerocopy::{Immutable, IntoBytes};
 use zeroize::Zeroizing;
 
 use crate::hpke::KeySchedule;
@@ -23,7 +24,8 @@ const ARGON2_MEMORY_KIB: u32 = 64 << 10;
 const ARGON2_PASS_COUNT: u32 = 3;
 
 /// A reply's text, which only the holder of one [`ReplySeed`] can open or recognise.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, IntoBytes, Immutable)]
+#[repr(C)]
 pub struct SealedReply {
     /// Random, so it identifies the reply.
     pub encapsulation: [u8; 32],

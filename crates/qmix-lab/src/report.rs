@@ -89,6 +89,7 @@ pub struct Measurements {
     pub resubmission_count: u64,
     pub junk: JunkCounts,
     pub pages: PageTotals,
+    pub replies: Option<crate::runner::replies::ReplyReport>,
     /// Alarms of honest members, with the number of times that each was raised.
     pub alarms: BTreeMap<String, u64>,
     /// The maximum over all relays, at regular intervals.
@@ -365,6 +366,9 @@ impl fmt::Display for Report {
                 "pages: {opened_count} opened, {saved_cover_count} cover packets saved, \
                  {connection_count} connections"
             )?;
+        }
+        if let Some(replies) = self.measurements.replies {
+            writeln!(formatter, "{replies}")?;
         }
         writeln!(formatter, "receipt: {}", self.receipt_seconds)?;
         writeln!(formatter, "delivery: {}", self.delivery_seconds)?;

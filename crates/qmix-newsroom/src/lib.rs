@@ -73,8 +73,8 @@ use qmix_protocol::{BatchNumber, CascadeId};
 pub use backup::{restore_backup, restore_encrypted_backup, restore_inbox, write_backup};
 pub use follower::{CascadeProgress, Follower, FollowerMonitor};
 pub use inbox::{
-    Inbox, Notice, ReplyRefusal, ReplySlot, ReplyState, StoredReply, StoredTip, Thread,
-    ThreadPosition, TipCounts, TipFilter, normalize_reply_text,
+    Inbox, Notice, ReplyRefusal, ReplySlot, ReplyState, StoredReply, StoredTip, TagError, Thread,
+    ThreadPosition, ThreadTag, TipCounts, TipFilter, normalize_reply_text,
 };
 pub use key::{KeyFormatError, NewsroomKey, NewsroomPublicKey};
 pub use key_ring::{KeyProblem, KeyRing, find_mailbox};
@@ -134,6 +134,8 @@ pub enum NewsroomError {
     Reply(#[from] ReplyError),
     #[error("the directory names no cascade for replies")]
     NoReplyCascade,
+    #[error("reply {reply_id} is not posted: {cause}")]
+    HeldReply { reply_id: u64, cause: TagError },
     #[error("no exit group confirmed that directory version {directory_version} is the newest")]
     UnconfirmedDirectory { directory_version: u64 },
     #[error("the mailboxes of one follower must share one bucket, but theirs are {buckets:?}")]

@@ -3,25 +3,29 @@
 //! The number of a newsroom's replies in each epoch is public. Rounds at fixed times keep the moment
 //! at which a reply was written out of the network.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
-use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
 use qmix_crypto::SealedReply;
 use qmix_protocol::directory::Directory;
-use qmix_protocol::replies::{QUOTA_EPOCH_COUNT, REPLY_QUOTA};
+use qmix_protocol::replies::{CHECKED_KEY_COUNT, QUOTA_EPOCH_COUNT, ReplyTag};
 use qmix_protocol::{CascadeId, Epoch};
 
-use super::{Inbox, KeyRing, NewsroomError, ReplySlot, ReplyState, StoredReply};
+use super::{
+    Inbox, KeyRing, NewsroomError, ReplySlot, ReplyState, StoredReply, TagError, ThreadTag,
+};
 use qmix_client::config::ClientConfig;
 use qmix_client::replies::{
-    PostedReply, Publication, ReplyError, check_reply, find_replies, post_reply,
+    PostedReply, Publication, ReplyError, check_replies, find_replies, post_reply,
     wait_for_reply_epoch,
 };
 use qmix_client::source::{SendError, Source};
 use qmix_client::threads::run_blocking;
 
 const POST_TIMEOUT: Duration = Duration::from_secs(60);
+/// At 2 s for a receipt, a round then posts about 10,000 replies in one epoch.
+const CONCURRENT_POST_COUNT: usize = 32;
 
 /// The network operations of [`run_reply_round`].
 pub trait ReplyChannel {
@@ -31,13 +35,15 @@ pub trait ReplyChannel {
     fn post_reply(
         &self,
         reply: &SealedReply,
+        thread: ThreadTag,
     ) -> impl Future<Output = Result<ReplySlot, NewsroomError>>;
 
-    fn check_reply(
+    /// Returns a result for each of `replies`, which were all posted for `slot`.
+    fn check_replies(
         &self,
-        reply: &SealedReply,
+        replies: &[&SealedReply],
         slot: ReplySlot,
-    ) -> impl Future<Output = Result<Publication, NewsroomError>>;
+    ) -> impl Future<Output = Result<Vec<Publication>, NewsroomError>>;
 
     /// Returns the slot in which each of `replies` was published, from `first_slot` on, or in any
     /// file, before `current_slot`. A channel that finds none makes the inbox post them again.
@@ -62,6 +68,30 @@ struct NetworkChannel<'a> {
     keys: &'a KeyRing,
 }
 
+impl NetworkChannel<'_> {
+    /// A thread whose key the inbox never had is taken for one of the newest key that the key ring lacks.
+    fn compute_tag(
+        &self,
+        directory: &Directory,
+        mailbox_name: &str,
+        thread: ThreadTag,
+    ) -> Result<ReplyTag, NewsroomError> {
+        let mailboxes = directory.mailboxes.iter().filter(|mailbox| mailbox.name == mailbox_name);
+        let keys = Vec::from_iter(mailboxes.map(|mailbox| mailbox.sealing_key));
+        let own_mailboxes = self.keys.list_mailboxes(directory)?;
+        let key_index = keys.iter().rposition(|&key| match thread.sealing_key {
+            Some(thread_key) => key == thread_key,
+            None => own_mailboxes.iter().all(|(mailbox, _)| mailbox.sealing_key != key),
+        });
+        match key_index.filter(|index| keys.len() - index <= CHECKED_KEY_COUNT) {
+            Some(key_index) => Ok(thread.tag.with_key_index(key_index)),
+            None => {
+                Err(NewsroomError::HeldReply { reply_id: thread.reply_id, cause: TagError::OldKey })
+            }
+        }
+    }
+}
+
 impl ReplyChannel for NetworkChannel<'_> {
     async fn fetch_slot(&self) -> Result<ReplySlot, NewsroomError> {
         let directory = self.source.refresh_directory().await;
@@ -72,10 +102,16 @@ impl ReplyChannel for NetworkChannel<'_> {
         Ok(ReplySlot { cascade: keys.cascade.0, epoch: keys.epoch.0, key_version })
     }
 
-    async fn post_reply(&self, reply: &SealedReply) -> Result<ReplySlot, NewsroomError> {
+    async fn post_reply(
+        &self,
+        reply: &SealedReply,
+        thread: ThreadTag,
+    ) -> Result<ReplySlot, NewsroomError> {
         let directory = self.source.get_directory();
         let (mailbox, key) = self.keys.find_signing_key(&directory)?;
-        let post = || post_reply(&self.source, key.acknowledgement_secret(), reply, POST_TIMEOUT);
+        let tag = self.compute_tag(&directory, &mailbox.name, thread)?;
+        let post =
+            || post_reply(&self.source, key.acknowledgement_secret(), reply, tag, POST_TIMEOUT);
         let PostedReply { cascade, epoch } = match post().await {
             // The epoch ended first. Rounds are one epoch apart, so the next could fail in the same way.
             Err(ReplyError::Send(SendError::Excluded)) => post().await,
@@ -84,14 +120,14 @@ impl ReplyChannel for NetworkChannel<'_> {
         Ok(ReplySlot { cascade: cascade.0, epoch: epoch.0, key_version: mailbox.added_version })
     }
 
-    async fn check_reply(
+    async fn check_replies(
         &self,
-        reply: &SealedReply,
+        replies: &[&SealedReply],
         slot: ReplySlot,
-    ) -> Result<Publication, NewsroomError> {
+    ) -> Result<Vec<Publication>, NewsroomError> {
         let directory = self.source.get_directory();
         let mailbox_name = &self.keys.list_mailboxes(&directory)?[0].0.name;
-        Ok(check_reply(&self.source, mailbox_name, slot.into(), reply).await?)
+        Ok(check_replies(&self.source, mailbox_name, slot.into(), replies).await?)
     }
 
     async fn find_replies(
@@ -135,7 +171,7 @@ pub async fn send_replies(
     keys: &KeyRing,
     inbox: &Inbox,
 ) -> Result<(), NewsroomError> {
-    if !load_replies(inbox).await?.iter().any(|reply| reply.state.is_pending()) {
+    if load_replies(inbox).await?.is_empty() {
         return Ok(());
     }
     run_reply_round(&NetworkChannel { source: Source::open(config).await?, keys }, inbox).await
@@ -150,8 +186,16 @@ pub async fn run_reply_round(
     let handle = inbox.clone();
     run_blocking(move || handle.delete_withdrawn_replies()).await?;
     let replies = load_replies(inbox).await?;
-    let checks =
-        join_all(replies.iter().map(|reply| check_publication(channel, inbox, reply))).await;
+    let mut replies_by_slot = BTreeMap::<_, Vec<_>>::new();
+    for reply in &replies {
+        if let (ReplyState::Posted(slot), Some(sealed)) = (reply.state, &reply.sealed) {
+            replies_by_slot.entry(slot).or_default().push((reply, sealed));
+        }
+    }
+    let checks = replies_by_slot
+        .into_iter()
+        .map(|(slot, replies)| check_publication(channel, inbox, slot, replies));
+    let checks = futures_util::future::join_all(checks).await;
     post_replies(channel, inbox).await?;
     checks.into_iter().collect()
 }
@@ -159,50 +203,58 @@ pub async fn run_reply_round(
 async fn check_publication(
     channel: &impl ReplyChannel,
     inbox: &Inbox,
-    reply: &StoredReply,
+    slot: ReplySlot,
+    replies: Vec<(&StoredReply, &SealedReply)>,
 ) -> Result<(), NewsroomError> {
-    let (ReplyState::Posted(slot), Some(sealed)) = (reply.state, &reply.sealed) else {
-        return Ok(());
-    };
-    let state = match channel.check_reply(sealed, slot).await? {
-        Publication::Pending => return Ok(()),
-        Publication::Published => ReplyState::Published(slot),
-        Publication::OverQuota => ReplyState::OverQuota(slot),
-        Publication::Missing => ReplyState::Unconfirmed(slot),
-    };
-    store_state(inbox, reply, state).await.map(drop)
+    let (replies, sealed): (Vec<_>, Vec<_>) = replies.into_iter().unzip();
+    for (reply, publication) in replies.into_iter().zip(channel.check_replies(&sealed, slot).await?)
+    {
+        let state = match publication {
+            Publication::Pending => continue,
+            Publication::Published => ReplyState::Published(slot),
+            Publication::OverQuota => ReplyState::OverQuota(slot),
+            Publication::Missing => ReplyState::Unconfirmed(slot),
+        };
+        store_state(inbox, reply, state).await?;
+    }
+    Ok(())
 }
 
 async fn post_replies(channel: &impl ReplyChannel, inbox: &Inbox) -> Result<(), NewsroomError> {
     let replies = load_replies(inbox).await?;
-    let needs_post = |reply: &StoredReply| {
-        reply.state.is_pending() && !matches!(reply.state, ReplyState::Posted(_))
-    };
+    let needs_post = |reply: &StoredReply| !matches!(reply.state, ReplyState::Posted(_));
     if !replies.iter().any(needs_post) {
         return Ok(());
     }
     let slot = channel.fetch_slot().await?;
     let search_result = search_unconfirmed_replies(channel, inbox, &replies, slot).await;
     let replies = load_replies(inbox).await?;
-    let mut remaining_quota = compute_remaining_quota(&replies, slot);
-    let (mut seen_threads, mut posts) = (BTreeSet::new(), Vec::new());
-    for reply in replies.iter().filter(|reply| reply.state.is_pending()) {
+    let has_quota = has_remaining_quota(&replies, slot);
+    let (mut seen_threads, mut due_replies) = (BTreeSet::new(), Vec::new());
+    for reply in replies {
         // A file does not keep the order of posts, so a reply waits for the earlier ones of its thread.
         let is_first_of_thread = seen_threads.insert(reply.thread_id);
-        if !needs_post(reply) || needs_search(reply, slot) {
+        if !needs_post(&reply) || needs_search(&reply, slot) {
             continue;
         }
-        let has_quota = remaining_quota > 0;
-        remaining_quota -= usize::from(has_quota);
         if has_quota && is_first_of_thread {
-            posts.push(post_stored_reply(channel, inbox, reply, slot));
+            due_replies.push(reply);
         } else if has_quota && reply.state == ReplyState::WaitingForQuota {
-            store_state(inbox, reply, ReplyState::Queued).await?;
+            store_state(inbox, &reply, ReplyState::Queued).await?;
         } else if !has_quota && reply.state == ReplyState::Queued {
-            store_state(inbox, reply, ReplyState::WaitingForQuota).await?;
+            store_state(inbox, &reply, ReplyState::WaitingForQuota).await?;
         }
     }
-    join_all(posts).await.into_iter().chain([search_result]).collect()
+    let handle = inbox.clone();
+    let posts = run_blocking(move || handle.attach_tags(due_replies)).await?;
+    let posts = Vec::from_iter(
+        posts
+            .into_iter()
+            .map(|(reply, thread)| post_stored_reply(channel, inbox, reply, thread, slot)),
+    );
+    let results: Vec<_> =
+        stream::iter(posts).buffer_unordered(CONCURRENT_POST_COUNT).collect().await;
+    results.into_iter().chain([search_result]).collect()
 }
 
 /// Returns whether a file before `current_slot` may have `reply`. A second copy would use up the
@@ -245,35 +297,35 @@ async fn search_unconfirmed_replies(
 async fn post_stored_reply(
     channel: &impl ReplyChannel,
     inbox: &Inbox,
-    reply: &StoredReply,
+    reply: StoredReply,
+    thread: Result<ThreadTag, TagError>,
     current_slot: ReplySlot,
 ) -> Result<(), NewsroomError> {
+    let thread =
+        thread.map_err(|cause| NewsroomError::HeldReply { reply_id: reply.reply_id, cause })?;
     let posting = StoredReply { state: ReplyState::Unconfirmed(current_slot), ..reply.clone() };
     if let Some(sealed) = &reply.sealed
-        && store_state(inbox, reply, posting.state).await?
+        && store_state(inbox, &reply, posting.state).await?
     {
-        store_state(inbox, &posting, ReplyState::Posted(channel.post_reply(sealed).await?)).await?;
+        let slot = channel.post_reply(sealed, thread).await?;
+        store_state(inbox, &posting, ReplyState::Posted(slot)).await?;
     }
     Ok(())
 }
 
-/// The exits also count deleted replies and those of another inbox. They then reject one post, after
-/// which the result is 0.
-fn compute_remaining_quota(replies: &[StoredReply], current_slot: ReplySlot) -> usize {
+/// The quota depends on the other newsrooms' replies, so only the exits' rejection shows that it is used up.
+fn has_remaining_quota(replies: &[StoredReply], current_slot: ReplySlot) -> bool {
     let get_period =
         |slot: ReplySlot| (slot.cascade, slot.key_version, slot.epoch / QUOTA_EPOCH_COUNT);
-    let is_current = |slot| get_period(slot) == get_period(current_slot);
-    let used_counts = replies.iter().map(|reply| match reply.state {
-        ReplyState::Posted(slot) | ReplyState::Published(slot) if is_current(slot) => 1,
-        ReplyState::OverQuota(slot) if is_current(slot) => REPLY_QUOTA,
-        _ => 0,
-    });
-    REPLY_QUOTA.saturating_sub(used_counts.sum())
+    !replies.iter().any(|reply| {
+        matches!(reply.state, ReplyState::OverQuota(slot) if get_period(slot) == get_period(current_slot))
+    })
 }
 
+/// Returns the pending replies.
 async fn load_replies(inbox: &Inbox) -> Result<Vec<StoredReply>, NewsroomError> {
     let inbox = inbox.clone();
-    run_blocking(move || inbox.list_replies()).await
+    run_blocking(move || inbox.list_pending_replies()).await
 }
 
 /// Returns false if the stored reply was deleted or no longer has the state of `reply`.

@@ -2,9 +2,9 @@
 
 use qmix_crypto::TipId;
 use qmix_source_core::{
-    DriverError, EntryName, Passphrase, SchedulerStatus, SendError, SourceCore, Thread, Tip,
+    DriverError, EntryName, Now, Passphrase, ReplyFeed, SchedulerStatus, SendError, SourceCore,
+    Thread, Tip,
 };
-use serde::Serialize;
 
 /// A running [`qmix_source_core::SchedulerCore`] with its outbox, and the reader of replies.
 pub trait Backend: Send + Sync + 'static {
@@ -46,30 +46,9 @@ pub trait Backend: Send + Sync + 'static {
     /// See [`qmix_source_core::SchedulerCore::accept_tracing_risk`].
     fn accept_tracing_risk(&self, id: TipId) -> bool;
 
-    fn get_feed_status(&self) -> FeedSummary;
+    /// Returns a result of [`SourceCore::start_reply_feed`], whose task is running.
+    fn get_reply_feed(&self) -> &ReplyFeed;
 
-    /// Searches the replies for `passphrase` without delaying any packet.
-    fn find_replies(
-        &self,
-        passphrase: Passphrase,
-    ) -> impl Future<Output = Result<Vec<Reply>, DriverError>> + Send;
-}
-
-/// The progress of the download of replies.
-#[derive(Serialize)]
-pub struct FeedSummary {
-    pub round_count: u64,
-    pub is_complete: bool,
-    pub is_stale: bool,
-    /// `None` if the network has no replies.
-    pub round_seconds: Option<u64>,
-}
-
-#[derive(Serialize)]
-pub struct Reply {
-    pub mailbox: String,
-    /// With control characters and direction marks escaped.
-    pub text: String,
-    pub age_seconds: u64,
-    pub is_signer_current: bool,
+    /// Returns the time that the source's tasks would get now.
+    fn read_clocks(&self) -> Now;
 }

@@ -2,6 +2,7 @@
 //! calls it in WebAssembly. A caller must run each request to its end, even if the tab is closed.
 
 mod backend;
+mod replies;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -14,12 +15,12 @@ use axum::{Json, Router};
 use futures_util::future::OptionFuture;
 use qmix_crypto::TipId;
 use qmix_protocol::directory::{Mailbox, MailboxState};
-use qmix_protocol::replies::RETENTION_PERIOD;
 use qmix_source_core::{DriverError, InputError, Passphrase, SendError, TipIdentifiers, TipStatus};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-pub use backend::{Backend, FeedSummary, Reply};
+pub use backend::Backend;
+pub use replies::Reply;
 
 /// A response, or a status with a message.
 type ApiResult<T> = Result<T, (StatusCode, String)>;
@@ -91,7 +92,7 @@ pub fn build_router<B: Backend>(get_state: StateGetter<B>) -> Router {
         .route("/api/tips/{id}/risk", post(accept_tracing_risk))
         .route("/api/passphrases", post(generate_passphrase))
         .route("/api/passphrases/{entry_name}", delete(forget_passphrase).put(restore_passphrase))
-        .route("/api/replies", post(find_replies))
+        .route("/api/replies", post(replies::find_replies))
         .with_state(get_state)
 }
 
@@ -118,7 +119,10 @@ async fn get_status(Loaded(state): Loaded<impl Backend>) -> Json<Value> {
     status["directory_version"] = state.backend.get_source().get_directory().version.into();
     status["proxy"] = state.backend.get_proxy().into();
     status["keeps_text"] = state.backend.keeps_text().into();
-    status["reply_feed"] = describe_feed(&state);
+    status["reply_feed"] = replies::describe_feed(
+        &state,
+        &state.backend.get_reply_feed().get_status(state.backend.read_clocks()),
+    );
     status["run_id"] = state.run_id.into();
     status["new_passphrases"] = (state.lock_passphrases().iter())
         .map(|NewPassphrase { entry_name, mailbox, passphrase }| {
@@ -267,27 +271,4 @@ async fn generate_passphrase() -> Json<Value> {
 
 fn parse_passphrase(text: &str) -> ApiResult<Passphrase> {
     Passphrase::extract(text).map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))
-}
-
-#[derive(Deserialize)]
-struct ReplyQuery {
-    passphrase: String,
-}
-
-async fn find_replies(
-    Loaded(state): Loaded<impl Backend>,
-    Json(query): Json<ReplyQuery>,
-) -> ApiResult<Json<Value>> {
-    let passphrase = parse_passphrase(&query.passphrase)?;
-    // A status from after the search could call it complete because of files that it did not see.
-    let feed = describe_feed(&state);
-    let replies = state.backend.find_replies(passphrase).await.map_err(convert_backend_error)?;
-    Ok(Json(json!({ "feed": feed, "replies": replies })))
-}
-
-fn describe_feed(state: &PageState<impl Backend>) -> Value {
-    let mut feed = json!(state.backend.get_feed_status());
-    feed["run_id"] = state.run_id.into();
-    feed["retention_seconds"] = RETENTION_PERIOD.as_secs().into();
-    feed
 }

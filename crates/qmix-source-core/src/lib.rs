@@ -22,6 +22,7 @@ mod health;
 mod inclusion;
 mod open_set;
 mod post;
+mod replies;
 mod resumption;
 mod scheduler;
 mod selection;
@@ -33,6 +34,7 @@ mod system_rng;
 mod task;
 #[cfg(test)]
 mod tests;
+pub mod text;
 mod timing;
 
 pub use builder::Payload;
@@ -45,6 +47,7 @@ pub use entry_file::{EntryFileError, EntryName, decode_entry_file, encode_entry_
 pub use epoch::VerifiedEpoch;
 pub use error::{DriverError, InputError, RefusalError, SendError};
 pub use health::EpochEvidence;
+pub use replies::{CheckError, FeedStatus, OpenedReply, PublishedReply, ReplyFeed, open_replies};
 pub use resumption::EntryUse;
 pub use scheduler::jobs::{Job, JobOutcome};
 pub use scheduler::pacing::{CoverMode, Pacing};

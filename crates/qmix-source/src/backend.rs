@@ -1,14 +1,12 @@
 //! The page's backend in the local program.
 
-use qmix_client::replies::ReplyFeed;
 use qmix_client::source::{Scheduler, Source};
 use qmix_crypto::TipId;
-use qmix_source_api::{Backend, FeedSummary, Reply};
+use qmix_source_api::Backend;
 use qmix_source_core::{
-    DriverError, EntryName, Passphrase, SchedulerStatus, SendError, SourceCore, Thread, Tip,
+    DriverError, EntryName, Now, Passphrase, ReplyFeed, SchedulerStatus, SendError, SourceCore,
+    Thread, Tip,
 };
-
-use crate::replies::open_replies;
 
 pub struct ProgramBackend {
     pub source: Source,
@@ -59,18 +57,11 @@ impl Backend for ProgramBackend {
         self.scheduler.accept_tracing_risk(id)
     }
 
-    fn get_feed_status(&self) -> FeedSummary {
-        let status = self.reply_feed.get_status();
-        FeedSummary {
-            round_count: status.round_count,
-            is_complete: status.is_complete,
-            is_stale: status.is_stale,
-            round_seconds: status.round_interval.map(|interval| interval.as_secs()),
-        }
+    fn get_reply_feed(&self) -> &ReplyFeed {
+        &self.reply_feed
     }
 
-    async fn find_replies(&self, passphrase: Passphrase) -> Result<Vec<Reply>, DriverError> {
-        let network = self.source.get_directory().network;
-        Ok(open_replies(self.reply_feed.clone(), passphrase, network).await)
+    fn read_clocks(&self) -> Now {
+        self.source.read_clocks()
     }
 }

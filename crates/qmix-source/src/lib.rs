@@ -31,7 +31,7 @@ enum Command {
     Send(send::SendArguments),
     /// Wait for the receipts of the tips in the outbox
     Resume(send::ResumeArguments),
-    /// Download everyone's replies, and print those for one passphrase
+    /// Print the replies for one passphrase, without showing anyone which they are
     Replies(replies::RepliesArguments),
     /// Serve a page on this machine for tips and replies, and send cover while it runs
     Serve(serve::ServeArguments),

@@ -1,33 +1,38 @@
-//! `qmix source replies`, and the search for replies that the page shares with it.
+//! `qmix source replies`.
 
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
+use qmix_client::config::ClientConfig;
 use qmix_client::files::read_text;
-use qmix_client::replies::ReplyFeed;
-use qmix_client::source::Passphrase;
-use qmix_crypto::Digest;
+use qmix_client::replies::{CheckError, OpenedReply, ReplyError, ReplyReader};
+use qmix_client::source::{Passphrase, Source};
+use qmix_client::threads::run_blocking;
+use qmix_crypto::ReplySeed;
 use qmix_source_api::Reply;
 use qmix_ui::console::write_output;
 use qmix_ui::errln;
 use qmix_ui::exit::{ExitStatus, WithExitStatus};
 use qmix_ui::passphrase::prompt_passphrase;
-use qmix_ui::text::decode_text;
 
 use crate::{ConfigArgument, open_source};
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Exit codes: 0 all replies were searched; 2 bad input; \
-3 the download is incomplete, so a reply may be missing.")]
+3 the search is incomplete, so a reply may be missing.")]
 pub struct RepliesArguments {
     #[command(flatten)]
     config: ConfigArgument,
+    /// The newsroom that you wrote to. Without it, everyone's replies are downloaded, if they are few
+    #[arg(long, value_name = "NAME")]
+    from: Option<String>,
     /// Read the passphrase from this file or pipe instead of the terminal
     #[arg(long, value_name = "FILE")]
     passphrase_file: Option<PathBuf>,
-    /// Print one JSON object per reply, with mailbox, text, age_seconds and is_signer_current
+    /// Print one JSON object per reply, with mailbox, text, age_seconds, is_signer_current and
+    /// has_omitted_predecessor
     #[arg(long)]
     json: bool,
 }
@@ -37,14 +42,22 @@ impl RepliesArguments {
         let config = self.config.load_config()?;
         errln!(
             "note: an observer can see that this computer looks for replies, but not whether it \
-             has one; `qmix source serve` hides both"
+             has one"
         );
         let passphrase = read_passphrase(self.passphrase_file.as_deref())?;
         let source = open_source(&config, None).await?;
-        errln!("downloading everyone's replies, which can take minutes");
-        let feed = ReplyFeed::start(&source, &config);
-        let status = feed.wait_for_round().await;
-        let replies = open_replies(feed, passphrase, config.authorities.network).await;
+        let network = config.authorities.network;
+        let derive_seed = move || passphrase.derive_seed(network);
+        let (replies, failure) = match &self.from {
+            Some(name) => match source.check_replies(derive_seed, name).await {
+                (_, Some(CheckError::Input(error))) => {
+                    return Err(error).with_exit_status(ExitStatus::BadInput);
+                }
+                (replies, error) => (replies, error.map(|error| error.to_string())),
+            },
+            None => search_all_replies(&source, &config, derive_seed).await?,
+        };
+        let replies = Vec::from_iter(replies.into_iter().map(Reply::from));
         let mut output = String::new();
         for reply in &replies {
             match self.json {
@@ -53,8 +66,7 @@ impl RepliesArguments {
             }
         }
         write_output(&output)?;
-        if !status.is_complete {
-            let cause = status.error.as_deref().unwrap_or("the download is out of date");
+        if let Some(cause) = failure {
             let error = anyhow!("a reply may be missing, so try again later: {cause}");
             return Err(error).with_exit_status(ExitStatus::Refused);
         }
@@ -64,6 +76,12 @@ impl RepliesArguments {
 }
 
 fn write_reply(reply: &Reply, output: &mut String) -> std::fmt::Result {
+    if reply.has_omitted_predecessor {
+        writeln!(
+            output,
+            "Earlier replies are left out: only a conversation's newest can be read.\n"
+        )?;
+    }
     let age = humantime::format_duration(Duration::from_mins(reply.age_seconds.div_ceil(60)));
     writeln!(output, "Reply from {}, {age} ago", reply.mailbox)?;
     if !reply.is_signer_current {
@@ -74,16 +92,21 @@ fn write_reply(reply: &Reply, output: &mut String) -> std::fmt::Result {
     writeln!(output)
 }
 
-/// Searches the files that `feed` has, on threads that neither send packets nor download.
-pub async fn open_replies(feed: ReplyFeed, passphrase: Passphrase, network: Digest) -> Vec<Reply> {
-    let search = move || feed.open_replies(&passphrase.derive_seed(network));
-    let replies = tokio::task::spawn_blocking(search).await.expect("the search does not panic");
-    Vec::from_iter(replies.into_iter().map(|reply| Reply {
-        mailbox: reply.mailbox,
-        text: decode_text(&reply.text),
-        age_seconds: reply.age.as_secs(),
-        is_signer_current: reply.is_signer_current,
-    }))
+/// Searches everyone's replies, for a source that does not name the newsroom.
+async fn search_all_replies(
+    source: &Source,
+    config: &ClientConfig,
+    derive_seed: impl FnOnce() -> ReplySeed + Send + 'static,
+) -> anyhow::Result<(Vec<OpenedReply>, Option<String>)> {
+    errln!("downloading everyone's replies, which can take minutes; `--from NAME` takes seconds");
+    let mut reader = ReplyReader::new(config, source.get_directory());
+    let error = reader.download_with_search(source).await.err();
+    if let Some(error @ ReplyError::TooManyReplies(_)) = error {
+        let error = anyhow!("{error}; name the newsroom that you wrote to with `--from NAME`");
+        return Err(error).with_exit_status(ExitStatus::BadInput);
+    }
+    let replies = run_blocking(move || reader.open_replies(&derive_seed())).await;
+    Ok((replies, error.map(|error| error.to_string())))
 }
 
 /// Asks on the terminal if `path` is `None`. No option takes the words, since shells record those.

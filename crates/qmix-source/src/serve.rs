@@ -12,7 +12,6 @@ use axum::response::Response;
 use axum::routing::post;
 use qmix_client::config::ClientConfig;
 use qmix_client::directory::LoadError;
-use qmix_client::replies::ReplyFeed;
 use qmix_client::shutdown::wait_for_shutdown;
 use qmix_client::source::{CoverMode, Outbox, Scheduler, Source, TipState};
 use qmix_ui::arguments::parse_seconds;
@@ -91,7 +90,7 @@ impl ServeArguments {
         let (config, outbox) = self.client.open_config_and_outbox()?;
         let source = open_source(&config, None).await?;
         let server = self.bind_server(&config, &outbox).await?;
-        let page_state = self.open_page_state(source, &config, &outbox).await?;
+        let page_state = self.open_page_state(source, &outbox).await?;
         serve_page(server, async |_| Ok(page_state)).await
     }
 
@@ -105,7 +104,7 @@ impl ServeArguments {
         serve_page(server, async |state| {
             loop {
                 match Source::open(&config).await {
-                    Ok(source) => return self.open_page_state(source, &config, &outbox).await,
+                    Ok(source) => return self.open_page_state(source, &outbox).await,
                     Err(error) => {
                         drop(state.page.send_replace(Err(describe_load_error(&error, &config))))
                     }
@@ -131,12 +130,7 @@ impl ServeArguments {
         Ok(server?.with_write_handler(move |path| outbox.hide_file_times(path)))
     }
 
-    async fn open_page_state(
-        &self,
-        source: Source,
-        config: &ClientConfig,
-        outbox: &Outbox,
-    ) -> anyhow::Result<PageState> {
+    async fn open_page_state(&self, source: Source, outbox: &Outbox) -> anyhow::Result<PageState> {
         let cover_mode = match self.cover_interval {
             Some(interval) => CoverMode::Fixed(interval),
             None if self.no_cover => CoverMode::Off,
@@ -145,7 +139,7 @@ impl ServeArguments {
         let scheduler = Scheduler::open(source.clone(), outbox.clone(), cover_mode).await;
         Ok(PageState::new(ProgramBackend {
             scheduler: scheduler.with_exit_status(ExitStatus::BadInput)?,
-            reply_feed: ReplyFeed::start(&source, config),
+            reply_feed: source.start_reply_feed(),
             source,
             keeps_text: outbox.keeps_text(),
         }))

@@ -10,5 +10,6 @@ pub mod passphrase;
 pub mod program;
 #[cfg(unix)]
 mod terminal;
-pub mod text;
 pub mod web;
+
+pub use qmix_source_core::text;

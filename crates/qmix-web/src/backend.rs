@@ -3,9 +3,10 @@
 use std::rc::Rc;
 
 use qmix_crypto::TipId;
-use qmix_source_api::{Backend, FeedSummary, Reply};
+use qmix_source_api::Backend;
 use qmix_source_core::{
-    DriverError, EntryName, Passphrase, SchedulerStatus, SendError, SourceCore, Thread, Tip,
+    DriverError, EntryName, Now, Passphrase, ReplyFeed, SchedulerStatus, SendError, SourceCore,
+    Thread, Tip,
 };
 use send_wrapper::SendWrapper;
 
@@ -16,6 +17,7 @@ use crate::scheduler::Scheduler;
 pub struct BrowserBackend {
     pub scheduler: SendWrapper<Rc<Scheduler>>,
     pub is_onion: bool,
+    pub reply_feed: ReplyFeed,
 }
 
 impl Backend for BrowserBackend {
@@ -61,11 +63,11 @@ impl Backend for BrowserBackend {
         self.scheduler.update_core(|core, _| core.accept_tracing_risk(id))
     }
 
-    fn get_feed_status(&self) -> FeedSummary {
-        FeedSummary { round_count: 0, is_complete: false, is_stale: true, round_seconds: None }
+    fn get_reply_feed(&self) -> &ReplyFeed {
+        &self.reply_feed
     }
 
-    async fn find_replies(&self, _: Passphrase) -> Result<Vec<Reply>, DriverError> {
-        Err("only the downloadable program can read answers".into())
+    fn read_clocks(&self) -> Now {
+        self.scheduler.driver.read_clocks()
     }
 }

@@ -56,6 +56,10 @@ impl Driver {
         Time(self.start_instant.elapsed())
     }
 
+    pub fn read_clocks(&self) -> Now {
+        Now { time: self.get_time(), unix_time: get_unix_time() }
+    }
+
     /// Never completes without a `timeout`.
     pub async fn sleep_until(&self, timeout: Option<Time>) {
         match timeout.map(|time| time.since(self.get_time()).min(MAX_SLEEP_DURATION)) {
@@ -85,7 +89,7 @@ struct Resources<'a> {
 
 impl Executor for Resources<'_> {
     fn get_now(&self) -> Now {
-        Now { time: self.driver.get_time(), unix_time: get_unix_time() }
+        self.driver.read_clocks()
     }
 
     async fn sleep_until(&self, timeout: Option<Time>) {

@@ -29,7 +29,7 @@ use wasm_bindgen_futures::spawn_local;
 
 use backend::BrowserBackend;
 use bridges::Bridges;
-use driver::Driver;
+use driver::{Driver, create_rng};
 use mirror::Mirror;
 use outbox::{Outbox, Storage};
 use scheduler::Scheduler;
@@ -57,7 +57,11 @@ impl Source {
         let outbox = Outbox::new(storage, mirror.get_directory().network);
         let scheduler = Scheduler::open(Driver::new(bridges, mirror, outbox), is_onion).await?;
         spawn_local(scheduler.clone().run());
-        let backend = BrowserBackend { scheduler: SendWrapper::new(scheduler), is_onion };
+        let ((reply_feed, task), owner) =
+            (scheduler.source.start_reply_feed(create_rng()), scheduler.clone());
+        spawn_local(async move { owner.driver.run_task(task, None).await });
+        let backend =
+            BrowserBackend { scheduler: SendWrapper::new(scheduler), is_onion, reply_feed };
         let state = Arc::new(PageState::new(backend));
         Ok(Self { router: build_router(Arc::new(move || Ok(state.clone()))) })
     }

@@ -8,7 +8,9 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use qmix_protocol::certificate::BatchStatement;
 use qmix_protocol::directory::{Directory, MAX_DIRECTORY_BYTES, RelayDescriptor, SignedDirectory};
-use qmix_protocol::replies::{ReplyFile, ReplyLog, ReplyStatus};
+use qmix_protocol::replies::{
+    LookupRequest, LookupResponse, MAX_DOWNLOAD_BYTES, ReplyFile, ReplyLog, ReplyStatus,
+};
 use qmix_protocol::{CascadeId, Epoch};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -65,7 +67,7 @@ impl<'a> ExitClient<'a> {
         body: impl BorshSerialize,
     ) -> Result<T, ConnectionError> {
         let path = format!("/v1/cascades/{}/buckets/{operation}", self.cascade);
-        connection.post_borsh(&path, &body, qmix_protocol::replies::MAX_FILE_BYTES).await
+        connection.post_borsh(&path, &body, MAX_DOWNLOAD_BYTES).await
     }
 
     /// Returns the member's status and its expiry epoch.
@@ -87,10 +89,32 @@ impl<'a> ExitClient<'a> {
         &self,
         relay: &RelayDescriptor,
         epochs: (Epoch, Epoch),
-    ) -> Option<Vec<Arc<ReplyFile>>> {
-        self.post(&mut Connection::open(relay, self.proxy).await.ok()?, "reply-files", epochs)
-            .await
-            .ok()
+    ) -> Result<Vec<Arc<ReplyFile>>, ConnectionError> {
+        self.post(&mut Connection::open(relay, self.proxy).await?, "reply-files", epochs).await
+    }
+
+    /// Returns the response to `request` that f+1 members give.
+    pub async fn look_up_replies(
+        &self,
+        log: &ReplyLog,
+        request: &LookupRequest,
+    ) -> Result<LookupResponse, ReplyError> {
+        let look_up = |relay| async move {
+            let connection = &mut Connection::open(relay, self.proxy).await?;
+            self.post::<LookupResponse>(connection, "reply-lookup", request).await
+        };
+        let requests = self.relays.iter().map(|relay| timeout(REQUEST_TIMEOUT, look_up(relay)));
+        let (mut requests, mut responses) = (FuturesUnordered::from_iter(requests), Vec::new());
+        while let Some(result) = requests.next().await {
+            let Ok(Ok(response)) = result else { continue };
+            if responses.iter().filter(|&other| *other == response).count()
+                >= log.committee.fault_count()
+            {
+                return Ok(response);
+            }
+            responses.push(response);
+        }
+        Err(ReplyError::NoAgreement(self.cascade))
     }
 
     /// Raises the head of `log` to the highest among 2f+1 valid responses, of which one is from an
@@ -128,7 +152,7 @@ impl<'a> ExitClient<'a> {
     ) -> Result<(), ReplyError> {
         let mut members = Vec::from_iter(self.relays.iter().map(|relay| (Duration::ZERO, relay)));
         let (mut hedge_delay, mut hedge_count) = (MIN_HEDGE_DELAY, log.committee.fault_count());
-        let mut max_file_count = epochs.len();
+        let (mut max_file_count, mut refusal_count) = (epochs.len(), 0);
         while let Some(&epoch) = epochs.first() {
             let file_count = max_file_count.min(epochs.len());
             let last_epoch = epochs[file_count - 1];
@@ -160,7 +184,14 @@ impl<'a> ExitClient<'a> {
                 max_file_count = 1;
                 continue;
             }
-            insert_files(log, response.ok().flatten().unwrap_or_default()).await;
+            refusal_count += usize::from(matches!(
+                response,
+                Ok(Err(ConnectionError::Status { status: 413, .. }))
+            ));
+            if refusal_count > log.committee.fault_count() {
+                return Err(ReplyError::TooManyReplies(self.cascade));
+            }
+            insert_files(log, response.ok().and_then(Result::ok).unwrap_or_default()).await;
             epochs.retain(|&epoch| log.is_missing(epoch));
             if log.is_missing(epoch) {
                 members.remove(index);

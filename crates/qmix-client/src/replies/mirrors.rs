@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use qmix_protocol::replies::{MAX_FILE_BYTES, ReplyFile, ReplyLog};
+use qmix_protocol::replies::{MAX_DOWNLOAD_BYTES, ReplyFile, ReplyLog};
 use tokio::time::{Instant, sleep_until};
 use url::Url;
 
@@ -54,7 +54,7 @@ async fn download_file(
     let mut bytes = Vec::new();
     let append_chunk = |chunk: &[u8], _| {
         bytes.extend_from_slice(chunk);
-        bytes.len() <= MAX_FILE_BYTES
+        bytes.len() <= MAX_DOWNLOAD_BYTES
     };
     client.download_file(base_url.join(&path).ok()?.as_str(), append_chunk).await.ok()?;
     ReplyFile::decode(&bytes).ok().map(Arc::new)

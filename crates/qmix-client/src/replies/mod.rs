@@ -2,19 +2,16 @@
 
 pub mod disk;
 mod exits;
-mod feed;
 mod mirrors;
-mod opening;
 mod post;
 mod reader;
 
 use qmix_protocol::{CascadeId, Epoch};
 
-pub use feed::{FeedStatus, ReplyFeed};
-pub use opening::OpenedReply;
 pub use post::{
-    PostedReply, Publication, check_reply, find_replies, post_reply, wait_for_reply_epoch,
+    PostedReply, Publication, check_replies, find_replies, post_reply, wait_for_reply_epoch,
 };
+pub use qmix_source_core::{CheckError, FeedStatus, OpenedReply, ReplyFeed};
 pub use reader::ReplyReader;
 
 use crate::source::SendError;
@@ -31,6 +28,10 @@ pub enum ReplyError {
     NoQuorum(CascadeId),
     #[error("no server has the reply file of epoch {epoch} of cascade {cascade}")]
     MissingFile { cascade: CascadeId, epoch: Epoch },
+    #[error("cascade {0} has too many replies to download them all")]
+    TooManyReplies(CascadeId),
+    #[error("fewer than f+1 exit members of cascade {0} agree on which replies are published")]
+    NoAgreement(CascadeId),
     #[error("the exit members of cascade {0} have not published the replies of recent epochs")]
     Stalled(CascadeId),
     #[error("no exit member serves directory version {0}")]

@@ -5,9 +5,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use qmix_crypto::SealedReply;
 use qmix_protocol::api::RefusalReason;
-use qmix_protocol::directory::{Directory, Mailbox, MailboxState};
+use qmix_protocol::directory::{Directory, MailboxState};
 use qmix_protocol::mailbox::AcknowledgementSecret;
-use qmix_protocol::replies::{MAX_FILE_REPLY_COUNT, Reply, ReplyLog};
+use qmix_protocol::replies::{LookupRequest, MAX_LOOKUP_COUNT, Reply, ReplyLog, ReplyTag};
 use qmix_protocol::{CascadeId, Epoch};
 use tokio::time::{Instant, sleep};
 
@@ -81,56 +81,84 @@ pub async fn post_reply(
     source: &Source,
     secret: &AcknowledgementSecret,
     sealed: &SealedReply,
+    tag: ReplyTag,
     timeout: Duration,
 ) -> Result<PostedReply, ReplyError> {
     let keys = wait_for_reply_epoch(source, secret.get_public()).await?;
     let (cascade, epoch) = (keys.cascade, keys.epoch);
-    let unix_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    let entry = Reply::sign(secret, &keys.seal_context, unix_seconds, sealed.clone()).to_entry();
+    let unix_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as u32;
+    let entry =
+        Reply::sign(secret, &keys.seal_context, unix_seconds, tag, sealed.clone()).to_entry();
     let body = keys.encode_body(&entry).expect("every entry of the reply bucket has an encoding");
     let packet = run_blocking(move || keys.wrap_bodies(&[body])).await.remove(0);
     source.post_packet(packet, timeout).await?;
     Ok(PostedReply { cascade, epoch })
 }
 
-/// Looks for `sealed` in the verified file that `posted` names. It counts only with a signature of
+/// Looks for each of `replies` in the file that `posted` names. One counts only with a signature of
 /// `mailbox_name`, since a source does not open a copy that another newsroom has signed.
-pub async fn check_reply(
+pub async fn check_replies(
     source: &Source,
     mailbox_name: &str,
     posted: PostedReply,
-    sealed: &SealedReply,
-) -> Result<Publication, ReplyError> {
+    replies: &[&SealedReply],
+) -> Result<Vec<Publication>, ReplyError> {
     let (PostedReply { cascade, epoch }, directory) = (posted, source.refresh_directory().await);
-    let Some(mut log) = create_log(&directory, cascade) else { return Ok(Publication::Missing) };
-    let exits = ExitClient::new(&directory, cascade, source.get_proxy());
-    let is_own_reply = |reply: &Reply| {
-        reply.sealed == *sealed && find_signer(&directory, mailbox_name, reply).is_some()
+    let repeat_result = |publication| Ok(vec![publication; replies.len()]);
+    let Some(mut log) = create_log(&directory, cascade) else {
+        return repeat_result(Publication::Missing);
     };
+    let exits = ExitClient::new(&directory, cascade, source.get_proxy());
+    let is_replaced = directory.get_reply_cascade().is_none_or(|current| current.id != cascade);
     let check = async {
         exits.fetch_head(&mut log).await?;
         if log.get_head().is_none_or(|head| head.epoch < epoch) {
-            return Ok(Publication::Pending);
+            return repeat_result(if is_replaced {
+                Publication::Missing
+            } else {
+                Publication::Pending
+            });
+        } else if !log.is_missing(epoch) {
+            return repeat_result(Publication::Missing);
         }
-        if log.is_missing(epoch) {
-            exits.fetch_files(&mut log, vec![epoch]).await?;
-        }
-        Ok(match log.get_file(epoch).map(|file| &file.replies) {
-            Some(replies) if replies.iter().any(is_own_reply) => Publication::Published,
-            Some(replies) if replies.len() < MAX_FILE_REPLY_COUNT => Publication::OverQuota,
-            _ => Publication::Missing,
-        })
+        let lookup =
+            look_up_replies(&exits, &log, &directory, mailbox_name, replies, (epoch, epoch));
+        let (matches, is_full) = lookup.await?;
+        let omission = if is_full { Publication::Missing } else { Publication::OverQuota };
+        Ok(matches.iter().map(|item| item.map_or(omission, |_| Publication::Published)).collect())
     };
-    let is_replaced = directory.get_reply_cascade().is_none_or(|current| current.id != cascade);
     match check.await {
-        Ok(Publication::Pending) | Err(_) if is_replaced => Ok(Publication::Missing),
+        Err(_) if is_replaced => repeat_result(Publication::Missing),
         result => result,
     }
 }
 
-fn find_signer<'a>(directory: &'a Directory, name: &str, reply: &Reply) -> Option<&'a Mailbox> {
-    let mut entries = directory.mailboxes.iter();
-    entries.find(|entry| entry.name == name && entry.acknowledgement_key == reply.key)
+/// Returns each reply's first file among `epochs`, with the `added_version` of the key that signed it, and
+/// whether the last file is full.
+async fn look_up_replies(
+    exits: &ExitClient<'_>,
+    log: &ReplyLog,
+    directory: &Directory,
+    mailbox_name: &str,
+    replies: &[&SealedReply],
+    (first_epoch, last_epoch): (Epoch, Epoch),
+) -> Result<(Vec<Option<(PostedReply, u64)>>, bool), ReplyError> {
+    let signers =
+        Vec::from_iter(directory.mailboxes.iter().filter(|item| item.name == mailbox_name));
+    let (mut matches, mut is_full) = (Vec::new(), false);
+    for replies in replies.chunks(MAX_LOOKUP_COUNT) {
+        let keys = signers.iter().map(|signer| signer.acknowledgement_key).collect();
+        let encapsulations = replies.iter().map(|reply| reply.encapsulation).collect();
+        let request = LookupRequest { first_epoch, last_epoch, keys, encapsulations };
+        let response = exits.look_up_replies(log, &request).await?;
+        matches.extend((0..replies.len()).map(|index| {
+            let (epoch, key_index) = (*response.matches.get(index)?)?;
+            let posted = PostedReply { cascade: log.committee.cascade, epoch };
+            Some((posted, signers.get(key_index as usize)?.added_version))
+        }));
+        is_full = response.is_last_file_full;
+    }
+    Ok((matches, is_full))
 }
 
 /// Looks for each of `replies` in the files from `first` on, or in all files, up to the open epoch
@@ -148,24 +176,29 @@ pub async fn find_replies(
         let first_epoch = first.filter(|first| first.cascade == cascade).map(|first| first.epoch);
         let open_epoch = (cascade == current.cascade).then_some(current.epoch);
         let exits = ExitClient::new(&directory, cascade, source.get_proxy());
-        match fetch_closed_epochs(&exits, &mut log, first_epoch.unwrap_or_default(), open_epoch)
-            .await
-        {
+        let search = async {
+            wait_for_closed_epochs(&exits, &mut log, open_epoch).await?;
+            let first_epoch = first_epoch.unwrap_or_default();
+            let Some(head) = log.get_head().filter(|head| head.epoch >= first_epoch) else {
+                return Ok(Vec::new());
+            };
+            let lookup = look_up_replies(
+                &exits,
+                &log,
+                &directory,
+                mailbox_name,
+                replies,
+                (first_epoch, head.epoch),
+            );
+            Ok(lookup.await?.0)
+        };
+        let matches = match search.await {
             // A source cannot read these files either, so the reply must be posted again.
-            Err(ReplyError::MissingFile { .. }) => {}
-            Err(_) if open_epoch.is_none() => {}
+            Err(ReplyError::NoAgreement(_)) => Vec::new(),
+            Err(_) if open_epoch.is_none() => Vec::new(),
             result => result?,
-        }
-        for file in log.iter_files(..).rev() {
-            let posted = PostedReply { cascade, epoch: file.header().epoch };
-            for reply in &file.replies {
-                if let Some(index) = replies.iter().position(|&sealed| *sealed == reply.sealed)
-                    && let Some(signer) = find_signer(&directory, mailbox_name, reply)
-                {
-                    results[index] = Some((posted, signer.added_version));
-                }
-            }
-        }
+        };
+        results.iter_mut().zip(matches).for_each(|(result, found)| *result = found.or(*result));
         if first_epoch.is_some() {
             break;
         }
@@ -173,11 +206,10 @@ pub async fn find_replies(
     Ok(results)
 }
 
-/// Downloads the files from `first_epoch` on, once the one before `open_epoch` is certified.
-async fn fetch_closed_epochs(
+/// Raises the head of `log` until the file before `open_epoch` is certified.
+async fn wait_for_closed_epochs(
     exits: &ExitClient<'_>,
     log: &mut ReplyLog,
-    first_epoch: Epoch,
     open_epoch: Option<Epoch>,
 ) -> Result<(), ReplyError> {
     let deadline = Instant::now() + CERTIFICATION_TIMEOUT;
@@ -189,6 +221,5 @@ async fn fetch_closed_epochs(
         sleep(OPENING_POLL_INTERVAL).await;
         exits.fetch_head(log).await?;
     }
-    let epochs = log.list_missing_epochs().into_iter().filter(|&epoch| epoch >= first_epoch);
-    exits.fetch_files(log, epochs.collect()).await
+    Ok(())
 }

@@ -2,21 +2,25 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
+use qmix_crypto::ReplySeed;
 use qmix_protocol::CascadeId;
 use qmix_protocol::directory::Directory;
-use qmix_protocol::replies::{MAX_LAG_EPOCH_COUNT, ReplyLog};
+use qmix_protocol::replies::{MAX_LAG_EPOCH_COUNT, ReplyLog, ReplyOrigin};
+use qmix_source_core::{OpenedReply, open_replies};
 
 use super::ReplyError;
 use super::exits::{ExitClient, create_log};
 use super::mirrors::fetch_from_mirrors;
 use crate::config::ClientConfig;
+use crate::source::Source;
 
 /// Holds the verified files in memory. Its requests depend on no passphrase.
 #[derive(Clone)]
 pub struct ReplyReader {
     config: ClientConfig,
-    pub(super) directory: Arc<Directory>,
+    directory: Arc<Directory>,
     /// One log for each reply cascade of the directory.
     pub logs: BTreeMap<CascadeId, ReplyLog>,
 }
@@ -52,6 +56,29 @@ impl ReplyReader {
                 return outcome;
             }
         }
+    }
+
+    /// Like [`Self::download_files`]. After a failure, it has `source` look for a newer directory, since
+    /// the known cascades may have ended.
+    pub async fn download_with_search(&mut self, source: &Source) -> Result<(), ReplyError> {
+        let Err(error) = self.download_files().await else { return Ok(()) };
+        let directory = source.search_directory().await;
+        if directory.version <= self.directory.version {
+            return Err(error);
+        }
+        self.update_directory(directory);
+        self.download_files().await
+    }
+
+    /// Returns the replies to `seed`, in the order of their publication and each once. Blocks, and causes no traffic.
+    pub fn open_replies(&self, seed: &ReplySeed) -> Vec<OpenedReply> {
+        let files =
+            self.logs.iter().flat_map(|(&id, log)| log.iter_files(..).map(move |file| (id, file)));
+        let replies = files.flat_map(|(id, file)| {
+            let origin = ReplyOrigin { epoch: file.header().epoch, has_omitted_predecessor: false };
+            file.replies.iter().map(move |reply| (id, origin, reply))
+        });
+        open_replies(&self.directory, seed, replies, UNIX_EPOCH.elapsed().unwrap_or_default())
     }
 
     /// A stale cache or mirror would hide a new reply cascade, and a cascade that has stopped names

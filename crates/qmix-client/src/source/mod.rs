@@ -35,6 +35,7 @@ mod cover;
 mod driver;
 mod outbox;
 mod outbox_entry;
+mod replies;
 mod scheduler;
 mod thread;
 

@@ -12,7 +12,6 @@ mod outbox_recovery;
 mod proxy;
 mod refusals;
 mod removed_cascades;
-mod reply_benchmark;
 mod reply_directory;
 mod reply_posts;
 mod scheduler;

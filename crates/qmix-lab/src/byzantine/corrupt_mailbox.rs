@@ -12,7 +12,7 @@ use qmix_protocol::BatchNumber;
 use qmix_protocol::certificate::BatchCertificate;
 use qmix_protocol::context::encode;
 use qmix_protocol::mailbox::{Page, PartShard, ReadReply};
-use qmix_protocol::replies::{ReplyFile, ReplyHeader, ReplyStatus};
+use qmix_protocol::replies::{ReplyFile, ReplyHeader, ReplyStatus, TableStatus};
 
 use super::Controller;
 use super::forgery::alter_bytes;
@@ -32,8 +32,11 @@ pub(super) async fn corrupt_reply(
         controller.count_action(FaultKind::CorruptMailbox);
         return encode(&None::<BatchCertificate>).into_response();
     }
-    let Some((_, operation @ ("read" | "shard" | "reply-status" | "reply-files"))) =
-        path.split_once("/buckets/")
+    let Some((
+        _,
+        operation @ ("read" | "shard" | "reply-status" | "reply-files" | "reply-table"
+        | "reply-query"),
+    )) = path.split_once("/buckets/")
     else {
         return response;
     };
@@ -53,6 +56,18 @@ pub(super) async fn corrupt_reply(
         let status = borsh::from_slice(&body).expect("this relay encoded it");
         let action_index = controller.count_action(FaultKind::CorruptMailbox);
         return encode(&corrupt_reply_status(status, action_index)).into_response();
+    }
+    if operation == "reply-table" {
+        let status = borsh::from_slice(&body).expect("this relay encoded it");
+        let action_index = controller.count_action(FaultKind::CorruptMailbox);
+        return encode(&corrupt_table_status(status, action_index)).into_response();
+    }
+    if operation == "reply-query" {
+        let action_index = controller.count_action(FaultKind::CorruptMailbox) as usize;
+        return match action_index % 4 {
+            0 => std::future::pending().await,
+            _ => alter_bytes(&body, action_index * 509 % body.len().max(1)).into_response(),
+        };
     }
     if operation == "reply-files" {
         let mut files: Vec<ReplyFile> = borsh::from_slice(&body).expect("this relay encoded them");
@@ -84,6 +99,16 @@ fn corrupt_reply_status(mut status: ReplyStatus, action_index: u64) -> ReplyStat
         }
         _ => ReplyStatus::default(),
     }
+}
+
+/// Hides all files, lists only the previous table, or lists a table with no reply under the newest head.
+fn corrupt_table_status(mut status: TableStatus, action_index: u64) -> TableStatus {
+    match action_index % 3 {
+        0 => status = TableStatus::default(),
+        1 => status.tables = status.tables.into_iter().skip(1).collect(),
+        _ => status.tables.iter_mut().for_each(|table| table.sections = Default::default()),
+    }
+    status
 }
 
 /// Omits or alters a reply, with or without a matching header.

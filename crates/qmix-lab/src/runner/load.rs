@@ -19,6 +19,7 @@ use super::outcomes::Outcomes;
 use super::outsiders::run_outsiders;
 use super::pages::run_pages;
 use super::progress::Counts;
+use super::replies::run_replies;
 use crate::scenario::FaultKind;
 use crate::workload::PlannedTip;
 
@@ -77,8 +78,10 @@ impl Load {
             flood.spawn(run_outsiders(agent, self.source.clone(), outsiders));
         }
         let pages = tokio::spawn(run_pages(self.outcomes.agent.clone(), self.source.clone()));
+        let replies = tokio::spawn(run_replies(self.outcomes.agent.clone(), self.source.clone()));
         self.clone().send_tips().await;
         self.check_task(pages.await);
+        self.check_task(replies.await);
         flood.shutdown().await;
     }
 

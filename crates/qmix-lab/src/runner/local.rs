@@ -57,6 +57,8 @@ pub fn run_scenario(
     let load = traffic.rate.iter().map(|point| point[1]).fold(subscription_count, f64::max);
     let page_count = traffic.open_pages.iter().map(|point| point[1]).fold(0.0, f64::max);
     let load = load + page_count * 1e3 / f64::from(scenario.parameters.page_interval_ms);
+    let reply_rates = scenario.replies.iter().flat_map(|replies| &replies.post_rate);
+    let load = load + reply_rates.map(|point| point[1]).fold(0.0, f64::max);
     let process_count = ((load / LOAD_PER_PROCESS).ceil() as usize)
         .min(get_core_count().div_ceil(MIN_CORES_PER_PROCESS));
     let placement = Placement::place_locally(scenario, None, process_count)?;

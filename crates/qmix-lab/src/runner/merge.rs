@@ -11,6 +11,7 @@ use sha2::{Digest, Sha256};
 use super::downloads::summarize_downloads;
 use super::failures::{DeclaredFailure, UncheckedTips, build_faults, list_failed_machines};
 use super::record::{FILE_EXTENSION, MachineHistory, Record};
+use super::replies::ReplyResults;
 use super::table::{Row, TICK_MS, Table};
 use crate::checker::{Checker, resources};
 use crate::history::{Batch, Event, HistoryWriter};
@@ -287,6 +288,7 @@ pub(crate) fn collect_measurements<'a>(
         duration_seconds: fault.duration_seconds,
         members: Vec::new(),
     };
+    let mut reply_results = ReplyResults::default();
     let mut result = Measurements {
         faults: scenario.faults.iter().map(summarize_fault).collect(),
         fault_action_count: vec![0; scenario.faults.len()],
@@ -354,6 +356,7 @@ pub(crate) fn collect_measurements<'a>(
                 result.pages.saved_cover_count += totals.saved_cover_count;
                 result.pages.connection_count += totals.connection_count;
             }
+            Record::Replies(ref results) => reply_results.add_results(results),
             Record::Junk(counts) => {
                 result.junk.planned += counts.planned;
                 result.junk.answered += counts.answered;
@@ -371,6 +374,7 @@ pub(crate) fn collect_measurements<'a>(
     let rates = Vec::from_iter(batch_rates.into_values().map(compute_median));
     result.min_admission_rate = rates.iter().copied().min().unwrap_or(0);
     result.admission_rate = compute_median(rates);
+    result.replies = scenario.replies.is_some().then(|| reply_results.summarize_results());
     let summarize_stage = |(stage, mut durations): (&String, Vec<f32>)| {
         (stage.clone(), Percentiles::compute(&mut durations))
     };

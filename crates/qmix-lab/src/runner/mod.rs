@@ -22,6 +22,7 @@ mod pages;
 mod progress;
 pub mod record;
 pub mod relay;
+pub mod replies;
 pub mod slow_disk;
 mod supervisor;
 pub mod table;

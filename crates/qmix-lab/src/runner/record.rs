@@ -18,6 +18,7 @@ use qmix_protocol::driver::Event;
 use serde::{Deserialize, Serialize};
 
 use super::machines::{ClientAssignment, Placement};
+use super::replies::ReplyResults;
 use super::table::Table;
 use crate::report::{DelayModel, JunkCounts, MachineRow, PageTotals, ResourceRow};
 use crate::scenario::Scenario;
@@ -136,6 +137,7 @@ pub enum Record {
         delays_ms: BTreeMap<String, u32>,
     },
     Pages(PageTotals),
+    Replies(ReplyResults),
 }
 
 /// `part` counts the restarts of the machine's agent.

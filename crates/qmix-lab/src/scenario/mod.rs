@@ -37,6 +37,7 @@ pub struct Scenario {
     pub network: Network,
     pub traffic: Traffic,
     pub outsiders: Option<Outsiders>,
+    pub replies: Option<Replies>,
     #[serde(default)]
     pub faults: Vec<Fault>,
     #[serde(default)]
@@ -151,18 +152,20 @@ impl Default for Traffic {
     }
 }
 
+/// Returns the value at `seconds`. The first point also holds before its time, and the last one after.
+pub fn interpolate_points(points: &[[f64; 2]], seconds: f64) -> f64 {
+    let (earlier, later) = points.split_at(points.partition_point(|point| point[0] <= seconds));
+    match (earlier.last(), later.first()) {
+        (Some(start), Some(end)) => {
+            start[1] + (end[1] - start[1]) * (seconds - start[0]) / (end[0] - start[0])
+        }
+        (start, end) => start.or(end).map_or(0.0, |point| point[1]),
+    }
+}
+
 impl Traffic {
-    /// The first point also holds before its time.
     pub fn count_open_pages(&self, seconds: f64) -> usize {
-        let (earlier, later) =
-            self.open_pages.split_at(self.open_pages.partition_point(|point| point[0] <= seconds));
-        let count = match (earlier.last(), later.first()) {
-            (Some(start), Some(end)) => {
-                start[1] + (end[1] - start[1]) * (seconds - start[0]) / (end[0] - start[0])
-            }
-            (start, end) => start.or(end).map_or(0.0, |point| point[1]),
-        };
-        count.round() as usize
+        interpolate_points(&self.open_pages, seconds).round() as usize
     }
 
     /// Offline mailboxes are spread evenly over the popularity ranks.
@@ -180,6 +183,23 @@ pub struct Outsiders {
     pub packets_per_second: NonZeroU32,
     /// The CPU budget for stamps, rounded down to a multiple of `packets_per_second`.
     pub hashes_per_second: u32,
+}
+
+/// Newsrooms' replies and sources' checks for them, in addition to the tips.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Replies {
+    /// Points of (second, replies per second), like `rate`. The mailboxes reply in turn.
+    pub post_rate: Vec<[f64; 2]>,
+    /// Points of (second, checks per second).
+    pub check_rate: Vec<[f64; 2]>,
+    pub max_check_seconds: f64,
+}
+
+impl Default for Replies {
+    fn default() -> Self {
+        Self { post_rate: Vec::new(), check_rate: Vec::new(), max_check_seconds: 5.0 }
+    }
 }
 
 /// Limits that a run must meet in addition to the safety promises.
@@ -334,7 +354,13 @@ impl Scenario {
             ensure!((0.0..=limit).contains(&value), "{name} {value} must be within 0 to {limit}");
         }
         ensure!(!traffic.rate.is_empty(), "rate [] must have at least 1 point");
-        for (name, points) in [("rate", &traffic.rate), ("open_pages", &traffic.open_pages)] {
+        let Replies { post_rate, check_rate, .. } = &self.replies.clone().unwrap_or_default();
+        for (name, points) in [
+            ("rate", &traffic.rate),
+            ("open_pages", &traffic.open_pages),
+            ("post_rate", post_rate),
+            ("check_rate", check_rate),
+        ] {
             ensure!(
                 points.is_sorted_by_key(|point| point[0])
                     && points.as_flattened().iter().all(|value| (0.0..=1e7).contains(value)),

@@ -72,6 +72,7 @@ fn generated_requests_and_replies_never_verify() {
     fuzz_type(drop::<SyncRequest>);
     fuzz_type(drop::<SyncReply>);
     fuzz_type(drop::<ReplyStatus>);
+    fuzz_type(drop::<qmix_protocol::replies::TableStatus>);
     let log = ReplyLog::new(committee.into());
     fuzz_type(|file: ReplyFile| assert!(log.clone().insert_file(file.into()).is_err()));
 }

@@ -45,7 +45,7 @@ pub enum ReplyState {
 }
 
 /// The file for which a reply is posted, and the key that signs it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ReplySlot {
     pub cascade: u32,
     pub epoch: u64,
@@ -101,6 +101,10 @@ type ReplyRecord = (u64, String, SealedReply);
 pub(super) fn mark_pending_replies_as_posting(transaction: &Connection) -> rusqlite::Result<()> {
     let sql = "UPDATE replies SET state = ?1 WHERE state NOT LIKE '{\"published\":%'";
     transaction.execute(sql, [ReplyState::Posting.to_json()]).map(drop)
+}
+
+fn read_state(row: &Row) -> Option<ReplyState> {
+    serde_json::from_str(row.get_ref("state").ok()?.as_str().ok()?).ok()
 }
 
 /// Returns `text` without surrounding white space, and with line feeds as line endings.
@@ -186,6 +190,19 @@ impl Inbox {
         self.run(|connection| self.read_replies(connection, "true", []))
     }
 
+    /// Like [`Self::list_replies`], for those that [`ReplyState::is_pending`]. It decodes no published one.
+    pub fn list_pending_replies(&self) -> Result<Vec<StoredReply>, NewsroomError> {
+        let read_row = |row: &Row| match read_state(row) {
+            Some(ReplyState::Published(_)) => Ok(None),
+            _ => self.read_reply(row).map(|reply| reply.state.is_pending().then_some(reply)),
+        };
+        self.run(|connection| {
+            let mut select =
+                connection.prepare_cached("SELECT * FROM replies ORDER BY reply_id")?;
+            select.query_map([], read_row)?.filter_map(Result::transpose).collect()
+        })
+    }
+
     pub(super) fn read_replies(
         &self,
         connection: &Connection,
@@ -198,12 +215,10 @@ impl Inbox {
 
     fn read_reply(&self, row: &Row) -> rusqlite::Result<StoredReply> {
         let record: Option<ReplyRecord> = self.decode_record(row.get_ref("record")?);
-        let state =
-            row.get::<_, String>("state").ok().and_then(|json| serde_json::from_str(&json).ok());
         let (written_at, text, state, sealed) = match record {
             // A repeated post is harmless, so it is the remedy for a damaged state.
             Some((written_at, text, sealed)) => {
-                (written_at, text, state.unwrap_or(ReplyState::Posting), Some(sealed))
+                (written_at, text, read_state(row).unwrap_or(ReplyState::Posting), Some(sealed))
             }
             None => (0, String::new(), ReplyState::Damaged, None),
         };

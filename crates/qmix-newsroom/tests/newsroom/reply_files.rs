@@ -9,20 +9,20 @@ use qmix_client::replies::ReplyReader;
 use qmix_crypto::{ReplySeed, SealContext, SealedReply};
 use qmix_protocol::CascadeId;
 use qmix_protocol::directory::{Authorities, Directory, ReplyCascade};
-use qmix_protocol::replies::Reply;
+use qmix_protocol::replies::{Reply, ReplyTag};
 use tokio::time::timeout;
 
 use crate::exit_group::{CASCADE, CONTEXT, MockExitGroup, get_key};
 
 /// Publishes one reply in each epoch, with these times of the newsroom's clock.
-async fn start_reader(seed: &ReplySeed, times: &[u64]) -> (MockExitGroup, ReplyReader) {
+async fn start_reader(seed: &ReplySeed, times: &[u32]) -> (MockExitGroup, ReplyReader) {
     start_reader_of_cascade(seed, times, CASCADE).await
 }
 
 /// Like [`start_reader`], with replies that are signed for `cascade`.
 pub async fn start_reader_of_cascade(
     seed: &ReplySeed,
-    times: &[u64],
+    times: &[u32],
     cascade: CascadeId,
 ) -> (MockExitGroup, ReplyReader) {
     let (group, key) = (MockExitGroup::start(&[]).await, get_key());
@@ -32,8 +32,13 @@ pub async fn start_reader_of_cascade(
         let sealed =
             SealedReply::seal(&mut rand::rng(), CONTEXT.network, &reply_key, text.as_bytes());
         let context = SealContext { epoch, cascade: cascade.0, ..CONTEXT };
-        let reply =
-            Reply::sign(key.acknowledgement_secret(), &context, unix_seconds, sealed.unwrap());
+        let reply = Reply::sign(
+            key.acknowledgement_secret(),
+            &context,
+            unix_seconds,
+            ReplyTag::NONE,
+            sealed.unwrap(),
+        );
         group.publish_reply_file(vec![reply]);
     }
     group.modify_directory(|directory| {

@@ -8,14 +8,14 @@ use crate::reply_files::{create_reader, start_reader_of_cascade};
 
 /// Activates the cascades with `active_indexes` in turn. Each cascade has replies with `times` of the
 /// newsroom's clock. Returns those times in the order in which a source reads the replies.
-async fn read_reply_times(active_indexes: &[usize], times: [&[u64]; 3]) -> Vec<u64> {
+async fn read_reply_times(active_indexes: &[usize], times: [&[u32]; 3]) -> Vec<u64> {
     read_reply_times_with(active_indexes, times, |_| {}).await
 }
 
 /// Like [`read_reply_times`], and applies `change` to the last version.
 async fn read_reply_times_with(
     active_indexes: &[usize],
-    times: [&[u64]; 3],
+    times: [&[u32]; 3],
     change: fn(&mut Directory),
 ) -> Vec<u64> {
     let seed = ReplySeed::derive("seed", CONTEXT.network);
@@ -44,7 +44,7 @@ async fn read_reply_times_with(
     // All ages count from one instant.
     let ages = Vec::from_iter(reader.open_replies(&seed).iter().map(|reply| reply.age.as_secs()));
     let (max_age, min_time) = (*ages.iter().max().unwrap(), times.concat().into_iter().min());
-    ages.iter().map(|age| min_time.unwrap() + max_age - age).collect()
+    ages.iter().map(|age| u64::from(min_time.unwrap()) + max_age - age).collect()
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -5,8 +5,12 @@ use std::sync::LazyLock;
 
 use qmix_client::replies::Publication;
 use qmix_crypto::{MailboxPublicKey, ReplySeed, SealedReply};
-use qmix_newsroom::{Inbox, NewsroomError, ReplyChannel, ReplySlot, run_reply_round};
-use qmix_protocol::replies::{QUOTA_EPOCH_COUNT, REPLY_QUOTA};
+use qmix_newsroom::{
+    Inbox, NewsroomError, ReplyChannel, ReplySlot, TagError, ThreadTag, run_reply_round,
+};
+use qmix_protocol::replies::{
+    GUARANTEED_QUOTA, MAX_THREAD_REPLY_COUNT, QUOTA_EPOCH_COUNT, ReplyTag,
+};
 
 use crate::exit_group::{CONTEXT, Workspace};
 use crate::threads::receive_tips;
@@ -39,7 +43,11 @@ impl ReplyChannel for MockChannel {
         Ok(ReplySlot { cascade: 0, epoch: self.epoch.get(), key_version: self.key_version.get() })
     }
 
-    async fn post_reply(&self, reply: &SealedReply) -> Result<ReplySlot, NewsroomError> {
+    async fn post_reply(
+        &self,
+        reply: &SealedReply,
+        _: ThreadTag,
+    ) -> Result<ReplySlot, NewsroomError> {
         let slot = self.fetch_slot().await?;
         let get_period = |slot: ReplySlot| (slot.key_version, slot.epoch / QUOTA_EPOCH_COUNT);
         let mut posts = self.posts.borrow_mut();
@@ -47,22 +55,25 @@ impl ReplyChannel for MockChannel {
         let publication =
             match published.filter(|post| get_period(post.0) == get_period(slot)).count() {
                 _ if self.fault.get() == Some(Fault::FullFile) => Publication::Missing,
-                REPLY_QUOTA.. => Publication::OverQuota,
+                GUARANTEED_QUOTA.. => Publication::OverQuota,
                 _ => Publication::Published,
             };
         posts.push((slot, reply.clone(), publication));
         self.check_fault(Fault::LostReceipt).map(|()| slot)
     }
 
-    async fn check_reply(
+    async fn check_replies(
         &self,
-        reply: &SealedReply,
+        replies: &[&SealedReply],
         slot: ReplySlot,
-    ) -> Result<Publication, NewsroomError> {
+    ) -> Result<Vec<Publication>, NewsroomError> {
         self.check_fault(Fault::FailedCheck)?;
         let posts = self.posts.borrow();
-        let post = posts.iter().find(|post| (post.0, &post.1) == (slot, reply)).unwrap();
-        Ok(if slot.epoch < self.epoch.get() { post.2 } else { Publication::Pending })
+        let check_reply = |&reply: &&SealedReply| {
+            let post = posts.iter().find(|post| (post.0, &post.1) == (slot, reply)).unwrap();
+            if slot.epoch < self.epoch.get() { post.2 } else { Publication::Pending }
+        };
+        Ok(replies.iter().map(check_reply).collect())
     }
 }
 
@@ -122,31 +133,49 @@ async fn replies_are_published_once_and_in_order_despite_failures() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn reply_beyond_the_quota_waits_for_the_next_period_or_key() {
-    for (is_reply_deleted, is_key_replaced) in [(false, false), (true, false), (true, true)] {
+    for is_key_replaced in [false, true] {
         let Workspace { inbox, .. } = &receive_tips((0..18).map(get_reply_key)).await;
-        (1..=18).for_each(|sequence| drop(inbox.queue_reply(sequence, "text").unwrap()));
+        (1..=17).for_each(|sequence| drop(inbox.queue_reply(sequence, "text").unwrap()));
         let channel = MockChannel::default();
-        assert_eq!(
-            channel.run_round(inbox).await,
-            [&["posted"; 16][..], &["waiting_for_quota"; 2]].concat()
-        );
-        if is_reply_deleted {
-            // The inbox now counts one reply less than the exits do, which costs one rejected post.
-            inbox.delete_reply(1).unwrap();
-            channel.run_round(inbox).await;
-        }
+        // Only the exits know the quota, so one round's excess is posted and rejected.
+        assert_eq!(channel.run_round(inbox).await, ["posted"; 17]);
+        inbox.queue_reply(18, "text").unwrap();
         for _ in 0..2 {
             channel.advance_epoch(1);
-            assert!(channel.run_round(inbox).await.ends_with(&[
-                "published",
-                "waiting_for_quota",
-                "waiting_for_quota"
-            ]));
+            let mut states = channel.run_round(inbox).await;
+            states.sort_unstable();
+            assert_eq!(states, [&["published"; 16][..], &["waiting_for_quota"; 2]].concat());
         }
-        assert_eq!(channel.posts.borrow().len(), 16 + usize::from(is_reply_deleted));
+        assert_eq!(channel.posts.borrow().len(), 17);
         channel.key_version.set(is_key_replaced.into());
         channel.advance_epoch(if is_key_replaced { 0 } else { QUOTA_EPOCH_COUNT });
-        assert!(channel.run_round(inbox).await.ends_with(&["posted"; 2]));
-        assert_eq!(channel.open_replies(16), ["text"]);
+        channel.run_round(inbox).await;
+        assert!((0..18).all(|source_index| channel.open_replies(source_index) == ["text"]));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn thread_with_a_copied_tag_gets_no_reply_that_would_displace_another_threads() {
+    let mut keys_by_tag = std::collections::BTreeMap::new();
+    let find_collision = |index: u64| {
+        let key = qmix_crypto::hash_value("test reply key", &index).0;
+        keys_by_tag.insert(ReplyTag::derive(&key, 0), key).map(|earlier| (earlier, key))
+    };
+    let (victim_key, copied_key) = (0..).find_map(find_collision).unwrap();
+    for (second_key, is_held) in [(copied_key, true), (get_reply_key(0), false)] {
+        let Workspace { inbox, .. } = &receive_tips([victim_key, second_key]).await;
+        let channel = MockChannel::default();
+        inbox.queue_reply(1, "to the victim").unwrap();
+        for index in 1..MAX_THREAD_REPLY_COUNT {
+            inbox.queue_reply(2, &format!("reply {index}")).unwrap();
+            channel.run_round(inbox).await;
+            channel.advance_epoch(1);
+        }
+        inbox.queue_reply(2, "one too many").unwrap();
+        let result = run_reply_round(&channel, inbox).await;
+        let is_collision =
+            matches!(result, Err(NewsroomError::HeldReply { cause: TagError::Collision, .. }));
+        assert_eq!(is_collision, is_held);
+        assert_eq!(channel.posts.borrow().len(), MAX_THREAD_REPLY_COUNT + usize::from(!is_held));
     }
 }

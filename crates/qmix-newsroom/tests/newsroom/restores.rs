@@ -6,8 +6,8 @@ use std::pin::Pin;
 use qmix_client::replies::Publication;
 use qmix_crypto::{SealedReply, TipId};
 use qmix_newsroom::{
-    Follower, Inbox, NewsroomError, ReplyChannel, ReplySlot, drain_spool, restore_backup,
-    run_reply_round, write_backup,
+    Follower, Inbox, NewsroomError, ReplyChannel, ReplySlot, ThreadTag, drain_spool,
+    restore_backup, run_reply_round, write_backup,
 };
 use qmix_protocol::directory::EndedCascade;
 use qmix_protocol::{BatchNumber, CascadeId};
@@ -160,16 +160,20 @@ impl ReplyChannel for SearchedChannel {
         self.channel.fetch_slot().await
     }
 
-    async fn post_reply(&self, reply: &SealedReply) -> Result<ReplySlot, NewsroomError> {
-        self.channel.post_reply(reply).await
-    }
-
-    async fn check_reply(
+    async fn post_reply(
         &self,
         reply: &SealedReply,
+        thread: ThreadTag,
+    ) -> Result<ReplySlot, NewsroomError> {
+        self.channel.post_reply(reply, thread).await
+    }
+
+    async fn check_replies(
+        &self,
+        replies: &[&SealedReply],
         slot: ReplySlot,
-    ) -> Result<Publication, NewsroomError> {
-        self.channel.check_reply(reply, slot).await
+    ) -> Result<Vec<Publication>, NewsroomError> {
+        self.channel.check_replies(replies, slot).await
     }
 
     async fn find_replies(

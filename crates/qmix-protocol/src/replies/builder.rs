@@ -4,18 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use qmix_crypto::SealContext;
 
-use super::{Reply, ReplyHeader, ReplyLog};
+use super::{Quota, Reply, ReplyHeader, ReplyLog};
 use crate::certificate::BatchStatement;
 use crate::directory::Directory;
-use crate::ids::{BatchNumber, CascadeId, Epoch};
+use crate::ids::{BatchNumber, CascadeId};
 use crate::mailbox::VerifiedPage;
-
-/// The most replies that one key publishes in each window of `QUOTA_EPOCH_COUNT` epochs.
-pub const REPLY_QUOTA: usize = 16;
-/// Quota windows start at the multiples of this epoch count: one day of default epochs.
-pub const QUOTA_EPOCH_COUNT: u64 = 144;
-/// Keeps a file under `MAX_FILE_BYTES`.
-pub const MAX_FILE_REPLY_COUNT: usize = 4000;
 
 /// Its result depends only on certified data, so all honest members compute the same file.
 #[derive(Debug)]
@@ -23,8 +16,7 @@ pub struct FileBuilder {
     cascade: CascadeId,
     previous_header: Option<ReplyHeader>,
     next_page: (BatchNumber, u32),
-    /// The number of replies of each key in the quota window.
-    reply_counts: BTreeMap<[u8; 32], usize>,
+    quota: Quota,
     /// The key and encapsulation of each of `replies`.
     reply_ids: BTreeSet<[[u8; 32]; 2]>,
     /// A directory version, and the newest key of each mailbox name in it.
@@ -40,24 +32,19 @@ impl FileBuilder {
             cascade,
             previous_header: None,
             next_page: (skipped_batch.next(), 0),
-            reply_counts: BTreeMap::new(),
+            quota: Quota::default(),
             reply_ids: BTreeSet::new(),
             signers: None,
             replies: Vec::new(),
         }
     }
 
-    /// Starts the file after the head of `log`, unless `log` lacks a file of its quota window.
+    /// Starts the file after the head of `log`, unless `log` lacks a file that the quota depends on.
     pub fn start_next(log: &ReplyLog) -> Option<Self> {
         let head = log.get_head()?;
         let mut builder = Self::start_first(log.committee.cascade, head.last_batch);
         builder.previous_header = Some(head);
-        let window_start = head.epoch.next().0 / QUOTA_EPOCH_COUNT * QUOTA_EPOCH_COUNT;
-        for epoch in window_start.max(head.first_epoch.0)..=head.epoch.0 {
-            for reply in &log.get_file(Epoch(epoch))?.replies {
-                *builder.reply_counts.entry(reply.key).or_default() += 1;
-            }
-        }
+        builder.quota = Quota::compute(log)?;
         Some(builder)
     }
 
@@ -114,14 +101,9 @@ impl FileBuilder {
 
     /// The signature is checked last, since it costs the most.
     fn add_reply(&mut self, context: &SealContext, reply: Reply) {
-        let reply_count = self.reply_counts.entry(reply.key).or_default();
         let id = [reply.key, reply.sealed.encapsulation];
-        if self.replies.len() < MAX_FILE_REPLY_COUNT
-            && *reply_count < REPLY_QUOTA
-            && !self.reply_ids.contains(&id)
-            && reply.verify(context)
-        {
-            *reply_count += 1;
+        if self.quota.is_allowed(&reply) && !self.reply_ids.contains(&id) && reply.verify(context) {
+            self.quota.record_reply(&reply);
             self.reply_ids.insert(id);
             self.replies.push(reply);
         }

@@ -3,16 +3,20 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::{BlsSignature, Digest, hash_value};
 
-use super::Reply;
+use super::{REPLY_BYTES, Reply, ReplyTag};
 use crate::certificate::BatchCertificate;
 use crate::committee::{Certificate, Statement};
 use crate::encoding::encode;
 use crate::ids::{BatchNumber, Epoch};
 
+pub const MAX_FILE_REPLY_COUNT: usize = 1 << 18;
 /// Upper bound on the length of an encoded file.
-pub const MAX_FILE_BYTES: usize = 4 << 20;
-/// The magic number and the format version.
-const PREFIX: &[u8; 8] = b"QMIXREP\x01";
+pub const MAX_FILE_BYTES: usize = (MAX_FILE_REPLY_COUNT + 1) * REPLY_BYTES;
+/// Clients download no larger file, and members copy one in parts.
+pub const MAX_DOWNLOAD_REPLY_COUNT: usize = 4000;
+/// Upper bound on the length of such a file, and of a response with files.
+pub const MAX_DOWNLOAD_BYTES: usize = 4 << 20;
+const MAGIC_NUMBER: &[u8; 7] = b"QMIXREP";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReplyHeader {
@@ -50,7 +54,7 @@ pub struct ReplyFile {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReplyFileError {
-    #[error("the data is not a reply file of format version 1")]
+    #[error("the data is not a reply file of format version 1 or 2")]
     Malformed,
     #[error("the replies of epoch {0} do not match their header")]
     WrongReplies(Epoch),
@@ -65,14 +69,22 @@ impl ReplyFile {
         &self.certificate.statement
     }
 
+    /// Version 2 adds tags, so a file without any keeps the bytes with which it was stored.
+    fn compute_format_version(&self) -> u8 {
+        1 + u8::from(self.replies.iter().any(|reply| reply.tag != ReplyTag::NONE))
+    }
+
     /// Returns the content of a file on a mirror or an exit's disk.
     pub fn encode(&self) -> Vec<u8> {
-        encode(&(PREFIX, self))
+        encode(&(MAGIC_NUMBER, self.compute_format_version(), self))
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, ReplyFileError> {
-        let file = bytes.strip_prefix(PREFIX).and_then(|body| borsh::from_slice(body).ok());
-        file.ok_or(ReplyFileError::Malformed)
+        let body = bytes.strip_prefix(MAGIC_NUMBER);
+        match body.and_then(|body| borsh::from_slice::<(u8, Self)>(body).ok()) {
+            Some((version, file)) if version == file.compute_format_version() => Ok(file),
+            _ => Err(ReplyFileError::Malformed),
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use std::ops::RangeBounds;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{ReplyFile, ReplyFileError, ReplyHeader};
+use super::{MAX_DOWNLOAD_REPLY_COUNT, ReplyFile, ReplyFileError, ReplyHeader, ReplyTag};
 use crate::committee::{Certificate, Committee, select_honest_lower_bound};
 use crate::ids::Epoch;
 
@@ -15,6 +15,8 @@ pub const RETENTION_PERIOD: Duration = Duration::from_hours(14 * 24);
 pub const MIN_RETAINED_FILE_COUNT: u64 = 2016;
 /// The open epoch has no file, and its predecessor's may not be certified yet.
 pub const MAX_LAG_EPOCH_COUNT: u64 = 2;
+/// A log with more tagged replies is not downloaded whole, and takes no reply without a tag.
+pub const MAX_SMALL_LOG_REPLY_COUNT: usize = 1 << 16;
 
 /// Clones share the content of the files.
 #[derive(Clone, Debug)]
@@ -24,7 +26,8 @@ pub struct ReplyLog {
     head: Option<ReplyHeader>,
     /// The files of all earlier epochs are older than [`RETENTION_PERIOD`].
     expiry_epoch: Epoch,
-    files: BTreeMap<Epoch, Arc<ReplyFile>>,
+    /// Each with the number of its replies that have a tag.
+    files: BTreeMap<Epoch, (Arc<ReplyFile>, usize)>,
 }
 
 impl ReplyLog {
@@ -78,14 +81,24 @@ impl ReplyLog {
     }
 
     pub fn get_file(&self, epoch: Epoch) -> Option<&Arc<ReplyFile>> {
-        self.files.get(&epoch)
+        self.files.get(&epoch).map(|(file, _)| file)
     }
 
     pub fn iter_files(
         &self,
         epochs: impl RangeBounds<Epoch>,
     ) -> impl DoubleEndedIterator<Item = &Arc<ReplyFile>> {
-        self.files.range(epochs).map(|(_, file)| file)
+        self.files.range(epochs).map(|(_, (file, _))| file)
+    }
+
+    pub fn count_tagged_replies(&self, epochs: impl RangeBounds<Epoch>) -> usize {
+        self.files.range(epochs).map(|(_, (_, tagged_count))| tagged_count).sum()
+    }
+
+    /// Returns whether clients may download all files.
+    pub fn is_downloadable(&self) -> bool {
+        self.count_tagged_replies(..) <= MAX_SMALL_LOG_REPLY_COUNT
+            && self.iter_files(..).all(|file| file.replies.len() <= MAX_DOWNLOAD_REPLY_COUNT)
     }
 
     /// Verifies `certificate`. If it is the newest, makes it the head and drops expired files.
@@ -97,9 +110,10 @@ impl ReplyLog {
         if self.committee.verify_certificate(certificate).is_none() {
             return Err(ReplyFileError::InvalidCertificate(header.epoch));
         }
-        let neighbors = self.files.range(header.epoch.previous().unwrap_or_default()..).take(3);
-        let mut known_headers = neighbors.map(|(_, file)| file.header()).chain(&self.head);
-        if known_headers.any(|known| is_fork(known, &header) || is_fork(&header, known)) {
+        let neighbors = self.iter_files(header.epoch.previous().unwrap_or_default()..).take(3);
+        if (neighbors.map(|file| file.header()).chain(&self.head))
+            .any(|known| is_fork(known, &header) || is_fork(&header, known))
+        {
             return Err(ReplyFileError::Fork(header.epoch));
         }
         if self.head.is_none_or(|head| head.epoch < header.epoch) {
@@ -116,7 +130,9 @@ impl ReplyLog {
         }
         self.raise_head(&file.certificate)?;
         if self.is_missing(file.header().epoch) {
-            self.files.insert(file.header().epoch, file);
+            let tagged_count =
+                file.replies.iter().filter(|item| item.tag != ReplyTag::NONE).count();
+            self.files.insert(file.header().epoch, (file, tagged_count));
         }
         Ok(())
     }

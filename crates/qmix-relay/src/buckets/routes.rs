@@ -20,9 +20,10 @@ use super::floor_history::compute_hour;
 use super::read::ReadSlot;
 use super::replies::UNKNOWN_HEAD_STATUS;
 
-const MAX_REQUEST_BYTES: usize = 64 << 10;
+/// Admits a query for a table of six million replies that are spread over all its sections.
+const MAX_REQUEST_BYTES: usize = 160 << 10;
 
-type RouteError = (StatusCode, String);
+pub(super) type RouteError = (StatusCode, String);
 
 /// Returns the relay's store for a cascade.
 type StoreFinder = dyn Fn(CascadeId) -> Option<Arc<BucketStore>> + Send + Sync;
@@ -43,6 +44,13 @@ async fn route_request(
     let store = find_store(cascade).ok_or_else(|| {
         (StatusCode::NOT_FOUND, format!("this relay is not an exit member of cascade {cascade}"))
     })?;
+    let _query_slot = match client.filter(|_| matches!(&*operation, "reply-query" | "reply-lookup"))
+    {
+        Some(Extension(ConnectInfo(address))) => {
+            Some(store.replies.query_pool.acquire_slot(address.ip())?)
+        }
+        None => None,
+    };
     let _client_slot = match client.filter(|_| operation == "reply-files") {
         Some(Extension(ConnectInfo(address))) => {
             Some(store.replies.acquire_client_slot(address.ip(), decode_request(&body)?).await)
@@ -103,13 +111,23 @@ impl BucketStore {
                 let reply = self.run_in_pool(&self.read_threads, list).await;
                 Ok(encode(&reply.map_err(|error| self.hide_error("reading pages", error))?))
             }
-            "reply-status" if self.is_reply_head_unknown() => {
+            "reply-status" | "reply-table" if self.is_reply_head_unknown() => {
                 Err((UNKNOWN_HEAD_STATUS, "this relay has not copied the reply files yet".into()))
             }
             "reply-status" => (self.get_reply_status().map(|status| encode(&status)))
                 .ok_or((StatusCode::NOT_FOUND, "this relay serves no replies yet".into())),
             "reply-expiry" => Ok(encode(&self.replies.get_expiry_claim())),
-            "reply-files" => Ok(encode(&self.replies.serve_client(decode_request(body)?).await)),
+            "reply-table" => (self.get_table_status().map(|status| encode(&status)))
+                .ok_or((StatusCode::NOT_FOUND, "this relay serves no replies yet".into())),
+            "reply-query" => self.replies.answer_query(decode_request(body)?).await,
+            "reply-lookup" => self.replies.answer_lookup(decode_request(body)?).await,
+            "reply-files" => match self.replies.serve_client(decode_request(body)?).await {
+                Some(files) => Ok(encode(&files)),
+                None => Err((
+                    StatusCode::PAYLOAD_TOO_LARGE,
+                    "there are too many replies to download".into(),
+                )),
+            },
             "reply-refill" => match self.serve_refill(decode_request(body)?).await {
                 Some(files) => Ok(encode(&files)),
                 None => Err((StatusCode::BAD_REQUEST, "the signature is invalid".into())),

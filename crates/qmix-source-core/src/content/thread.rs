@@ -12,7 +12,7 @@ use crate::InputError;
 #[derive(Clone)]
 pub struct Thread {
     /// The reply key is derived when the tip is sealed, since the mailbox's key may change until then.
-    seed: Arc<ReplySeed>,
+    pub(crate) seed: Arc<ReplySeed>,
     /// Equal for equal passphrases. It is never sent or stored.
     pub(crate) id: [u8; 32],
     /// The passphrase is not new, so a repetition of the tip has the same one.

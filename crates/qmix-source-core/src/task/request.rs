@@ -24,11 +24,31 @@ pub fn format_health_path(cascade: CascadeId, is_stamped: bool) -> String {
 
 #[derive(Clone, Debug)]
 pub enum MemberRequest {
-    Health { cascade: CascadeId, is_stamped: bool },
+    Health {
+        cascade: CascadeId,
+        is_stamped: bool,
+    },
     Challenge,
-    Post { packet: Packet, stamp: Option<u64> },
-    Inclusion { cascade: CascadeId, query: InclusionQuery },
-    OpenEpoch { cascade: CascadeId },
+    Post {
+        packet: Packet,
+        stamp: Option<u64>,
+    },
+    Inclusion {
+        cascade: CascadeId,
+        query: InclusionQuery,
+    },
+    OpenEpoch {
+        cascade: CascadeId,
+    },
+    ReplyTable {
+        cascade: CascadeId,
+    },
+    /// `query` is an encoded `TableQuery`.
+    ReplyQuery {
+        cascade: CascadeId,
+        query: Bytes,
+        answer_bytes: usize,
+    },
     DirectoryVersion,
     DirectoryFile,
 }
@@ -44,6 +64,10 @@ impl MemberRequest {
             }
             Self::Inclusion { cascade, .. } => format!("/v1/cascades/{cascade}/inclusion"),
             Self::OpenEpoch { cascade } => format!("/v1/cascades/{cascade}/epoch"),
+            Self::ReplyTable { cascade } => format!("/v1/cascades/{cascade}/buckets/reply-table"),
+            Self::ReplyQuery { cascade, .. } => {
+                format!("/v1/cascades/{cascade}/buckets/reply-query")
+            }
             Self::DirectoryVersion => RELAY_VERSION_PATH.into(),
             Self::DirectoryFile => RELAY_FILE_PATH.into(),
         }
@@ -54,6 +78,8 @@ impl MemberRequest {
         match self {
             Self::Post { packet, .. } => Some(packet.bytes.clone()),
             Self::Inclusion { query, .. } => Some(encode(query).into()),
+            Self::ReplyTable { .. } => Some(Bytes::new()),
+            Self::ReplyQuery { query, .. } => Some(query.clone()),
             _ => None,
         }
     }
@@ -63,6 +89,7 @@ impl MemberRequest {
         match self {
             Self::Challenge => size_of::<[u8; 32]>(),
             Self::DirectoryFile => MAX_DIRECTORY_BYTES,
+            Self::ReplyQuery { answer_bytes, .. } => *answer_bytes,
             _ => MAX_RESPONSE_BYTES,
         }
     }

@@ -232,6 +232,9 @@ impl Group {
             }
             (MemberRequest::OpenEpoch { .. }, _) => encode(&self.epoch),
             (MemberRequest::DirectoryVersion, _) => encode(&self.directory.version),
+            (MemberRequest::ReplyTable { .. } | MemberRequest::ReplyQuery { .. }, _) => {
+                unreachable!("no task checks for replies")
+            }
             (MemberRequest::DirectoryFile, _) => unreachable!("no member claims a newer version"),
         })
     }

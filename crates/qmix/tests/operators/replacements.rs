@@ -35,9 +35,9 @@ impl Network {
     /// Makes one attempt, with the key in `key_directory`.
     fn post_reply_once(&self, key_directory: &str, text: &str) {
         let (key, sealed) = (self.load_newsroom_key(key_directory), self.seal_reply(text));
-        let start_time = Instant::now();
+        let (tag, start_time) = (self.derive_reply_tag(), Instant::now());
         self.run_with_source("www/directory.bin", async |source| {
-            post_reply(&source, key.acknowledgement_secret(), &sealed, TIMEOUT).await.unwrap()
+            post_reply(&source, key.acknowledgement_secret(), &sealed, tag, TIMEOUT).await.unwrap()
         });
         println!("the reply {text:?} was posted after {:.1?}", start_time.elapsed());
     }

@@ -1,11 +1,11 @@
 //! Posts and reads replies on a running network.
 
 use qmix_client::config::ClientConfig;
-use qmix_client::replies::{Publication, ReplyFeed, check_reply, post_reply};
+use qmix_client::replies::{Publication, ReplyReader, check_replies, post_reply};
 use qmix_client::source::Source;
 use qmix_crypto::{ReplySeed, SealedReply};
 use qmix_newsroom::NewsroomKey;
-use qmix_protocol::replies::ReplyFile;
+use qmix_protocol::replies::{ReplyFile, ReplyTag};
 use tokio::runtime::Runtime;
 
 use crate::network::{CONFIG, Network};
@@ -25,11 +25,20 @@ impl Network {
         NewsroomKey::load(&self.operators.get_path(&format!("{directory}/secret.key"))).unwrap()
     }
 
-    /// Seals `text` to the source that has `PASSPHRASE` and wrote to newsroom 0's first key.
-    pub fn seal_reply(&self, text: &str) -> SealedReply {
+    /// Returns the reply key of the source that has `PASSPHRASE` and wrote to newsroom 0's first key.
+    fn derive_reply_key(&self) -> [u8; 32] {
         let network = self.operators.read_published().network;
         let sealing_key = self.load_newsroom_key("newsroom-0").get_public().sealing_key;
-        let reply_key = ReplySeed::derive(PASSPHRASE, network).derive_key(&sealing_key);
+        ReplySeed::derive(PASSPHRASE, network).derive_key(&sealing_key)
+    }
+
+    pub fn derive_reply_tag(&self) -> ReplyTag {
+        ReplyTag::derive(&self.derive_reply_key(), 0)
+    }
+
+    pub fn seal_reply(&self, text: &str) -> SealedReply {
+        let (network, reply_key) =
+            (self.operators.read_published().network, self.derive_reply_key());
         SealedReply::seal(&mut rand::rng(), network, &reply_key, text.as_bytes()).unwrap()
     }
 
@@ -41,14 +50,15 @@ impl Network {
             (Runtime::new().unwrap(), self.build_client_config("www/directory.bin"));
         let source = runtime.block_on(Source::open(&config)).unwrap();
         let (key, sealed) = (self.load_newsroom_key("newsroom-0"), self.seal_reply(text));
-        let mut posted = None;
+        let (tag, mut posted) = (self.derive_reply_tag(), None);
         wait_until(|| {
-            let post = post_reply(&source, key.acknowledgement_secret(), &sealed, TIMEOUT);
+            let post = post_reply(&source, key.acknowledgement_secret(), &sealed, tag, TIMEOUT);
             posted = runtime.block_on(post).ok();
             posted.is_some()
         });
         let posted = posted.unwrap();
-        let check = |name| runtime.block_on(check_reply(&source, name, posted, &sealed)).ok();
+        let check =
+            |name| runtime.block_on(check_replies(&source, name, posted, &[&sealed])).ok()?.pop();
         wait_until(|| check("newsroom-0") == Some(Publication::Published));
         // If newsroom 1 is the author, then the file has only a copy that its source cannot open.
         wait_until(|| check("newsroom-1") == Some(Publication::OverQuota));
@@ -58,14 +68,30 @@ impl Network {
         assert_eq!(file.replies[0].sealed, sealed);
     }
 
-    /// Reads from the exits, as a source whose mirror withholds the versions after `version`.
+    /// Reads from the exits, as a source whose mirror withholds the versions after `version`. A private
+    /// check and the download of all files must agree.
     pub fn read_replies(&self, version: u64) -> Vec<String> {
         let config = self.build_client_config(&format!("authority/versions/{version}.bin"));
         let runtime = Runtime::new().unwrap();
-        let start_feed = async { ReplyFeed::start(&Source::open(&config).await.unwrap(), &config) };
-        let feed = runtime.block_on(start_feed);
-        wait_until(|| feed.get_status().is_complete);
-        let replies = feed.open_replies(&ReplySeed::derive(PASSPHRASE, config.authorities.network));
-        replies.iter().map(|reply| String::from_utf8(reply.text.to_vec()).unwrap()).collect()
+        let seed = ReplySeed::derive(PASSPHRASE, config.authorities.network);
+        let list_texts = |replies: Vec<qmix_client::replies::OpenedReply>| {
+            Vec::from_iter(
+                replies.iter().map(|reply| String::from_utf8(reply.text.to_vec()).unwrap()),
+            )
+        };
+        let read_both_ways = async || {
+            let (source, seed_copy) = (Source::open(&config).await.unwrap(), seed.clone());
+            let mut reader = ReplyReader::new(&config, source.get_directory());
+            let (replies, error) = source.check_replies(|| seed_copy, "newsroom-0").await;
+            reader.download_with_search(&source).await.ok().filter(|()| error.is_none())?;
+            let texts = list_texts(replies);
+            (texts == list_texts(reader.open_replies(&seed))).then_some(texts)
+        };
+        let mut texts = None;
+        wait_until(|| {
+            texts = runtime.block_on(read_both_ways());
+            texts.is_some()
+        });
+        texts.unwrap()
     }
 }

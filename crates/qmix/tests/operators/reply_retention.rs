@@ -8,7 +8,7 @@ use qmix_client::replies::disk;
 use qmix_crypto::{Digest, SealContext, aggregate_bls};
 use qmix_protocol::committee::{Certificate, MultiSignature, Signer};
 use qmix_protocol::replies::{
-    MIN_RETAINED_FILE_COUNT, RETENTION_PERIOD, Reply, ReplyFile, ReplyHeader,
+    MIN_RETAINED_FILE_COUNT, RETENTION_PERIOD, Reply, ReplyFile, ReplyHeader, ReplyTag,
 };
 use qmix_protocol::{BatchNumber, Epoch, MemberIndex, MemberSet};
 use qmix_relay::identity_file::read_identity_file;
@@ -35,7 +35,13 @@ fn build_files(network: &Network) -> Vec<ReplyFile> {
         let context = SealContext { network: directory.network, cascade: 0, epoch };
         let replies = Vec::from_iter((epoch < 4).then(|| {
             let sealed = network.seal_reply(&format!("epoch {epoch}"));
-            Reply::sign(key.acknowledgement_secret(), &context, epoch, sealed)
+            Reply::sign(
+                key.acknowledgement_secret(),
+                &context,
+                epoch as u32,
+                ReplyTag::NONE,
+                sealed,
+            )
         }));
         let header = ReplyHeader {
             epoch: Epoch(epoch),

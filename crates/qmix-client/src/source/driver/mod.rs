@@ -48,7 +48,7 @@ pub fn get_unix_minute() -> u32 {
     read_clocks(Time::default()).get_unix_minute()
 }
 
-fn read_clocks(time: Time) -> Now {
+pub fn read_clocks(time: Time) -> Now {
     Now { time, unix_time: UNIX_EPOCH.elapsed().unwrap_or_default() }
 }
 

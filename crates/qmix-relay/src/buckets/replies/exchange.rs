@@ -5,13 +5,14 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_client::connection::ConnectionError;
 use qmix_protocol::certificate::BatchCertificate;
-use qmix_protocol::replies::ReplyStatus;
+use qmix_protocol::committee::Certificate;
+use qmix_protocol::replies::{MAX_FILE_REPLY_COUNT, ReplyFile, ReplyHeader, ReplyStatus};
 use qmix_protocol::{Epoch, MemberIndex};
 use rand::seq::IteratorRandom;
 use tokio::time::timeout;
 
 use super::UNKNOWN_HEAD_STATUS;
-use super::serving::RefillRequest;
+use super::serving::{PART_REPLY_COUNT, RefillRequest};
 use crate::buckets::BucketStore;
 use crate::buckets::sync::SYNC_TIMEOUT;
 
@@ -98,6 +99,7 @@ impl BucketStore {
         peer: MemberIndex,
         status: &ReplyStatus,
     ) -> Option<()> {
+        self.adopt_certificate(status.head.as_ref()?).await;
         let last_epoch = status.head.as_ref()?.statement.epoch;
         let first_epoch: Epoch = {
             let log = self.replies.log.borrow();
@@ -108,11 +110,59 @@ impl BucketStore {
                 missing.filter(|&epoch| epoch <= last_epoch).choose(&mut rand::rng())?
             }
         };
-        let (signer, epochs) = (&self.replies.signer, (first_epoch, last_epoch));
-        let request = RefillRequest { sender: signer.index, receiver: peer, epochs };
-        let files =
-            self.query_peer(peer, "reply-refill", &(&request, signer.sign(&request))).await?;
-        self.store_reply_files(files).await;
+        let mut files = self.request_refill(peer, (first_epoch, last_epoch), None).await?;
+        if files.is_empty() {
+            files.push(self.fetch_large_file(peer, first_epoch).await?);
+        }
+        self.store_reply_files(files.into_iter().map(Arc::new).collect()).await;
         Some(())
+    }
+
+    /// Stores the file that this member has built if a peer has its `certificate`, which saves a download.
+    async fn adopt_certificate(
+        self: &Arc<Self>,
+        certificate: &Certificate<ReplyHeader>,
+    ) -> Option<()> {
+        let candidate = self.replies.candidate.borrow().clone();
+        let candidate = candidate.filter(|candidate| candidate.header == certificate.statement)?;
+        let certificate = certificate.clone();
+        let attach_certificate = move |store: &Self| {
+            let certificate = store.group.committee.verify_certificate(certificate);
+            Ok(certificate.map(|item| candidate.attach_certificate(item.into_inner())))
+        };
+        let file = self.run_in_pool(&self.replies.thread, attach_certificate).await.ok()??;
+        self.store_reply_files(vec![file]).await;
+        Some(())
+    }
+
+    /// Requests the parts of one file in turn, for as long as it is missing. Does not verify it.
+    async fn fetch_large_file(
+        self: &Arc<Self>,
+        peer: MemberIndex,
+        epoch: Epoch,
+    ) -> Option<ReplyFile> {
+        let mut replies = Vec::new();
+        while replies.len() <= MAX_FILE_REPLY_COUNT && self.replies.log.borrow().is_missing(epoch) {
+            let part = self.request_refill(peer, (epoch, epoch), Some(replies.len() as u32));
+            let ReplyFile { certificate, replies: part } = part.await?.pop()?;
+            let is_last = part.len() < PART_REPLY_COUNT;
+            replies.extend(part);
+            if is_last {
+                return Some(ReplyFile { certificate, replies });
+            }
+            self.adopt_certificate(&certificate).await;
+        }
+        None
+    }
+
+    async fn request_refill(
+        &self,
+        peer: MemberIndex,
+        epochs: (Epoch, Epoch),
+        part_start: Option<u32>,
+    ) -> Option<Vec<ReplyFile>> {
+        let signer = &self.replies.signer;
+        let request = RefillRequest { sender: signer.index, receiver: peer, epochs, part_start };
+        self.query_peer(peer, "reply-refill", &(&request, signer.sign(&request))).await
     }
 }

@@ -5,9 +5,11 @@
 
 mod exchange;
 mod expiry;
+mod queries;
 pub(super) mod serving;
 mod signing;
 mod status;
+mod tables;
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -21,7 +23,7 @@ use parking_lot::Mutex;
 use qmix_client::files::read_bytes;
 use qmix_client::replies::disk;
 use qmix_protocol::committee::Signer;
-use qmix_protocol::replies::{MAX_FILE_BYTES, ReplyFile, ReplyLog, ReplyStatus};
+use qmix_protocol::replies::{MAX_FILE_BYTES, ReplyFile, ReplyLog, ReplyStatus, ReplyTable};
 use qmix_protocol::{BatchNumber, Epoch};
 use rand::seq::SliceRandom;
 use tokio::sync::watch;
@@ -29,6 +31,7 @@ use tokio::sync::watch;
 use super::BucketStore;
 use super::survey::PeerSurvey;
 use crate::runtime::thread_pool::ThreadPool;
+use queries::QueryPool;
 use serving::Queues;
 use signing::Candidate;
 
@@ -51,6 +54,9 @@ pub(super) struct Replies {
     /// The epoch of a file that a peer has proved to exist.
     required_epoch: Mutex<Option<Epoch>>,
     queues: Queues,
+    /// The newest first.
+    tables: Mutex<Vec<Arc<ReplyTable>>>,
+    pub query_pool: Arc<QueryPool>,
     /// One thread, which bounds the processor time that junk in the reply bucket can take.
     thread: ThreadPool,
 }
@@ -61,6 +67,8 @@ impl Replies {
             path,
             log: watch::Sender::new(ReplyLog::new(signer.committee.clone())),
             queues: Queues::new(signer.committee.member_count()),
+            tables: Mutex::default(),
+            query_pool: QueryPool::get_shared()?,
             signer,
             is_loaded: AtomicBool::new(false),
             local_expiry_epoch: Mutex::default(),
@@ -82,7 +90,12 @@ impl BucketStore {
         let outcome = self.run_in_pool(&self.replies.thread, Self::load_reply_files).await;
         self.record_outcome("loading reply files", outcome);
         let exchanges = self.peers.iter().map(|peer| self.run_exchange_loop(peer, added_version));
-        tokio::join!(self.run_signing_loop(), self.run_expiry_loop(), join_all(exchanges));
+        tokio::join!(
+            self.run_signing_loop(),
+            self.run_expiry_loop(),
+            self.run_table_loop(),
+            join_all(exchanges)
+        );
         None
     }
 

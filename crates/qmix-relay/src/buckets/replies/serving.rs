@@ -11,7 +11,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::Signature;
 use qmix_protocol::committee::Statement;
-use qmix_protocol::replies::{REPLY_BYTES, ReplyFile};
+use qmix_protocol::replies::{MAX_DOWNLOAD_REPLY_COUNT, REPLY_BYTES, ReplyFile};
 use qmix_protocol::{Epoch, MemberIndex};
 use tokio::sync::{Mutex, MutexGuard};
 
@@ -22,6 +22,8 @@ use crate::runtime::byte_rate_limit::ByteRateLimit;
 
 /// A response has one file, or else at most about this size.
 const TARGET_RESPONSE_BYTES: usize = 1 << 20;
+/// The length of each part of a large file but the last.
+pub(super) const PART_REPLY_COUNT: usize = TARGET_RESPONSE_BYTES / REPLY_BYTES;
 /// Prefixes with the same hash share a slot. The hash is keyed, so a flood cannot choose its slot.
 const SLOT_COUNT: usize = 4096;
 
@@ -64,6 +66,8 @@ pub struct RefillRequest {
     pub sender: MemberIndex,
     pub receiver: MemberIndex,
     pub epochs: EpochRange,
+    /// Asks for a part of the first epoch's file, from the reply with this index on.
+    pub part_start: Option<u32>,
 }
 
 impl Statement for RefillRequest {
@@ -83,7 +87,11 @@ impl BucketStore {
         let is_valid = request.receiver == self.replies.signer.index
             && identity.verify(&committee.hash_statement(&request), &signature);
         let queue = self.replies.queues.refills.get(request.sender.index()).filter(|_| is_valid)?;
-        Some(self.replies.serve_files(queue, request.epochs).await)
+        let list_files = || match request.part_start {
+            Some(index) => Vec::from_iter(self.replies.copy_part(request.epochs.0, index as usize)),
+            None => self.replies.list_files(request.epochs),
+        };
+        Some(serve_files(queue, list_files).await)
     }
 }
 
@@ -99,29 +107,43 @@ impl Replies {
         self.queues.client_slots[hash as usize % SLOT_COUNT].lock().await
     }
 
-    pub async fn serve_client(&self, epochs: EpochRange) -> Vec<Arc<ReplyFile>> {
+    /// Returns `None` if the log is too large to be downloaded.
+    pub async fn serve_client(&self, epochs: EpochRange) -> Option<Vec<Arc<ReplyFile>>> {
+        self.log.borrow().is_downloadable().then_some(())?;
         let Queues { range, single_epoch, .. } = &self.queues;
-        self.serve_files(if epochs.0 == epochs.1 { single_epoch } else { range }, epochs).await
+        let queue = if epochs.0 == epochs.1 { single_epoch } else { range };
+        Some(serve_files(queue, || self.list_files(epochs)).await)
     }
 
-    async fn serve_files(&self, queue: &Queue, epochs: EpochRange) -> Vec<Arc<ReplyFile>> {
-        let limit = queue.lock().await;
-        limit.wait_until_ready().await;
-        let files = self.list_files(epochs);
-        limit.charge_bytes(borsh::object_length(&files).expect("the lists are short"));
-        files
+    fn copy_part(&self, epoch: Epoch, first_index: usize) -> Option<Arc<ReplyFile>> {
+        let file = self.log.borrow().get_file(epoch)?.clone();
+        let replies = file.replies.get(first_index..)?.iter().take(PART_REPLY_COUNT).cloned();
+        Some(ReplyFile { certificate: file.certificate.clone(), replies: replies.collect() }.into())
     }
 
-    /// Returns the first stored files from `first_epoch` to `last_epoch`.
+    /// Returns the first stored files from `first_epoch` to `last_epoch`, up to a large one.
     fn list_files(&self, (first_epoch, last_epoch): EpochRange) -> Vec<Arc<ReplyFile>> {
         let (mut files, mut byte_count) = (Vec::new(), 0);
         for file in self.log.borrow().iter_files(first_epoch..=last_epoch.max(first_epoch)) {
             byte_count += (file.replies.len() + 1) * REPLY_BYTES;
-            if byte_count > TARGET_RESPONSE_BYTES && !files.is_empty() {
+            if file.replies.len() > MAX_DOWNLOAD_REPLY_COUNT
+                || (byte_count > TARGET_RESPONSE_BYTES && !files.is_empty())
+            {
                 break;
             }
             files.push(file.clone());
         }
         files
     }
+}
+
+async fn serve_files(
+    queue: &Queue,
+    list_files: impl FnOnce() -> Vec<Arc<ReplyFile>>,
+) -> Vec<Arc<ReplyFile>> {
+    let limit = queue.lock().await;
+    limit.wait_until_ready().await;
+    let files = list_files();
+    limit.charge_bytes(borsh::object_length(&files).expect("the lists are short"));
+    files
 }

@@ -8,7 +8,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use qmix_crypto::BlsSignature;
 use qmix_protocol::MemberIndex;
-use qmix_protocol::committee::{CertificateCollector, Committee};
+use qmix_protocol::committee::{Certificate, CertificateCollector, Committee};
 use qmix_protocol::mailbox::{MAX_WAIT_MS, Page, ReadQuery, ReadReply};
 use qmix_protocol::replies::{FileBuilder, REPLY_BUCKET, Reply, ReplyFile, ReplyHeader};
 use tokio::time::sleep;
@@ -34,12 +34,16 @@ impl Candidate {
         signature: BlsSignature,
     ) -> Option<Arc<ReplyFile>> {
         let mut collector = self.collector.lock();
-        if let Some(certificate) = collector.insert(committee, member, self.header, signature) {
-            let file =
-                ReplyFile { certificate: certificate.into_inner(), replies: self.replies.clone() };
-            self.certified_file.set(file.into()).ok();
+        match collector.insert(committee, member, self.header, signature) {
+            Some(certificate) => Some(self.attach_certificate(certificate.into_inner())),
+            None => self.certified_file.get().cloned(),
         }
-        self.certified_file.get().cloned()
+    }
+
+    /// `certificate` must be valid, and for this header.
+    pub fn attach_certificate(&self, certificate: Certificate<ReplyHeader>) -> Arc<ReplyFile> {
+        let build_file = || ReplyFile { certificate, replies: self.replies.clone() }.into();
+        self.certified_file.get_or_init(build_file).clone()
     }
 }
 

@@ -8,7 +8,7 @@ use axum::routing::{delete, get};
 use axum::{Json, Router};
 use qmix_crypto::{Digest, MAX_REPLY_TEXT_BYTES};
 use qmix_newsroom::{Inbox, ReplyRefusal, StoredReply, normalize_reply_text};
-use qmix_protocol::replies::REPLY_QUOTA;
+use qmix_protocol::replies::MAX_THREAD_REPLY_COUNT;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -63,7 +63,7 @@ async fn get_thread(
             "tips": describe_tips(&inbox, &sequences[start..end], &text)?,
             "replies": Vec::from_iter(replies.map(describe_reply)),
             "max_reply_bytes": MAX_REPLY_TEXT_BYTES,
-            "reply_quota": REPLY_QUOTA,
+            "max_readable_reply_count": MAX_THREAD_REPLY_COUNT,
         })))
     };
     state.use_inbox(describe_thread).await.map(Json)

@@ -24,7 +24,7 @@ impl Group {
     }
 
     /// Returns `file` with other `replies`, signed by `signer_count` members.
-    fn forge_file(
+    pub(super) fn forge_file(
         &self,
         file: &ReplyFile,
         replies: &[Reply],

@@ -3,7 +3,7 @@
 use qmix_protocol::context::encode;
 use qmix_protocol::directory::{Mailbox, MailboxState};
 use qmix_protocol::replies::{
-    MAX_FILE_BYTES, MAX_FILE_REPLY_COUNT, QUOTA_EPOCH_COUNT, REPLY_BYTES, REPLY_QUOTA,
+    GUARANTEED_QUOTA, MAX_DOWNLOAD_BYTES, MAX_DOWNLOAD_REPLY_COUNT, QUOTA_EPOCH_COUNT, REPLY_BYTES,
 };
 
 use super::*;
@@ -12,7 +12,7 @@ use super::*;
 async fn flood_gets_only_its_quota_and_displaces_no_reply() {
     let mut group = Group::start_with_replies();
     let (first_epoch, repost) = (QUOTA_EPOCH_COUNT - 2, seal_reply(0, "posted three times"));
-    for (epoch, flood_count) in (first_epoch..).zip([REPLY_QUOTA, 0, REPLY_QUOTA]) {
+    for (epoch, flood_count) in (first_epoch..).zip([GUARANTEED_QUOTA, 0, GUARANTEED_QUOTA]) {
         let genuine = sign_reply(0, epoch, repost.clone());
         let mut replies = Vec::from_iter((0..20).map(|_| build_reply(1, epoch, "flood")));
         // Forgeries with the genuine reply's key and encapsulation fill several pages around it.
@@ -25,8 +25,8 @@ async fn flood_gets_only_its_quota_and_displaces_no_reply() {
         assert_eq!(file.replies.len(), flood_count + 1, "epoch {epoch}");
 
         assert_eq!(encode(&genuine).len(), REPLY_BYTES);
-        let replies = vec![genuine; MAX_FILE_REPLY_COUNT];
-        assert!(ReplyFile { replies, ..(*file).clone() }.encode().len() < MAX_FILE_BYTES);
+        let replies = vec![genuine; MAX_DOWNLOAD_REPLY_COUNT];
+        assert!(ReplyFile { replies, ..(*file).clone() }.encode().len() < MAX_DOWNLOAD_BYTES);
     }
     let mut texts = open_texts(&group.download_replies().await);
     texts.retain(|text| text != "flood");
@@ -67,10 +67,10 @@ async fn known_issue_quota_holds_for_a_day_however_short_the_epochs_are() {
     let mut group = Group::start_with_replies();
     let mut reply_count = 0;
     for epoch in [QUOTA_EPOCH_COUNT - 1, QUOTA_EPOCH_COUNT] {
-        group.add_epoch(epoch, &[(); REPLY_QUOTA].map(|()| build_reply(0, epoch, "text")));
+        group.add_epoch(epoch, &[(); GUARANTEED_QUOTA].map(|()| build_reply(0, epoch, "text")));
         reply_count += group.wait_for_file(ALL_MEMBERS, epoch).await.replies.len();
     }
-    assert!(reply_count <= REPLY_QUOTA, "the quota follows epochs and not days");
+    assert!(reply_count <= GUARANTEED_QUOTA, "the quota follows epochs and not days");
 }
 
 /// Starts 100 downloads from 192.0.2.1 and then one from each of `addresses`. Returns whether one of the
@@ -81,7 +81,7 @@ async fn is_download_served_during_flood(addresses: &[[u8; 4]]) -> bool {
     use tower::ServiceExt;
     const FLOOD_COUNT: usize = 100;
     let mut group = Group::start_with_replies();
-    group.add_epoch(0, &[(); REPLY_QUOTA].map(|()| build_reply(0, 0, "text")));
+    group.add_epoch(0, &[(); GUARANTEED_QUOTA].map(|()| build_reply(0, 0, "text")));
     group.wait_for_file(ALL_MEMBERS, 0).await;
     let store = group.get_store(0);
     let router = &crate::buckets::build_router(Arc::new(move |_| Some(store.clone())));

@@ -5,6 +5,7 @@ mod custody;
 mod filter;
 mod operation;
 mod recovery;
+mod retrieval;
 
 use std::sync::{Arc, LazyLock};
 
@@ -13,7 +14,7 @@ use qmix_client::replies::ReplyReader;
 use qmix_crypto::{ReplySeed, SealContext, SealedReply};
 use qmix_protocol::Epoch;
 use qmix_protocol::directory::{Authorities, Directory};
-use qmix_protocol::replies::{Reply, ReplyFile};
+use qmix_protocol::replies::{Reply, ReplyFile, ReplyTag};
 
 use super::harness::*;
 
@@ -25,9 +26,14 @@ fn seal_reply(mailbox: usize, text: &str) -> SealedReply {
     SealedReply::seal(&mut rand::rng(), NETWORK, &reply_key, text.as_bytes()).unwrap()
 }
 
+/// The reply has no tag, as one of release 0.4.
 fn sign_reply(signer: usize, epoch: u64, sealed: SealedReply) -> Reply {
+    sign_tagged_reply(signer, epoch, ReplyTag::NONE, sealed)
+}
+
+fn sign_tagged_reply(signer: usize, epoch: u64, tag: ReplyTag, sealed: SealedReply) -> Reply {
     let context = SealContext { network: NETWORK, cascade: CASCADE.0, epoch };
-    Reply::sign(get_key(signer).acknowledgement_secret(), &context, epoch, sealed)
+    Reply::sign(get_key(signer).acknowledgement_secret(), &context, epoch as u32, tag, sealed)
 }
 
 fn build_reply(mailbox: usize, epoch: u64, text: &str) -> Reply {
@@ -37,6 +43,11 @@ fn build_reply(mailbox: usize, epoch: u64, text: &str) -> Reply {
 fn open_texts(reader: &ReplyReader) -> Vec<String> {
     let replies = reader.open_replies(&SEED);
     replies.iter().map(|reply| String::from_utf8(reply.text.to_vec()).unwrap()).collect()
+}
+
+fn build_config(directory_location: &str) -> ClientConfig {
+    let authorities = Authorities { network: NETWORK, keys: Vec::new(), threshold: 1 };
+    ClientConfig::new(directory_location.parse().unwrap(), authorities)
 }
 
 impl Group {
@@ -69,9 +80,7 @@ impl Group {
     }
 
     fn create_reply_reader(&self, directory_location: &str) -> ReplyReader {
-        let authorities = Authorities { network: NETWORK, keys: Vec::new(), threshold: 1 };
-        let config = ClientConfig::new(directory_location.parse().unwrap(), authorities);
-        ReplyReader::new(&config, self.client_directory.borrow().clone())
+        ReplyReader::new(&build_config(directory_location), self.client_directory.borrow().clone())
     }
 
     async fn download_replies(&self) -> ReplyReader {

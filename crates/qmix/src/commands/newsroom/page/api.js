@@ -23,7 +23,7 @@ import { fetchVerified } from "./request.js";
  * @property {number} tip_count
  * @property {Tip[]} tips
  * @property {{ reply_id: number, after_sequence: number, state: string }[]} replies
- * @property {number} reply_quota
+ * @property {number} max_readable_reply_count
  */
 
 /** Identifies the process whose tips the page shows. Any other process refuses its requests. */

@@ -10,10 +10,11 @@ const REPLY_STATES = {
   queued: ["Queued", "warning", (reply) =>
     `Stored, not posted yet. It is posted ${hasUnpublishedPredecessor(reply) ? "after your previous reply" : describeRoundDelay()}, if the program runs.`],
   waiting_for_quota: ["Waiting for the daily quota", "warning", () =>
-    `The network publishes ${thread?.reply_quota} replies a day for each newsroom. This one is posted when the quota renews.`],
+    "Your newsroom has used its share of the network’s replies for today. This one is posted when the quota renews."],
   posting: ["Posting", "warning", () => "The network has not confirmed it yet. The program keeps trying."],
   posted: ["Posted", "", () => "The network has accepted it. Keep the program running until it is published."],
-  published: ["Published", "success", () => "The source can read it for about 14 days. Nobody can tell whether they have."],
+  published: ["Published", "success", () =>
+    `The source can read it for about 14 days, while it is among your newest ${thread?.max_readable_reply_count} replies to them. Nobody can tell whether they have.`],
   damaged: ["Damaged", "danger", () => "This reply has changed on the disk, so it cannot be shown or posted. The source may have got it before that."],
   deleted: ["Deleted", "danger", () =>
     "It left the inbox with the source’s last tip before it showed as published, so the source may never get it."],

@@ -1,0 +1,331 @@
+//! This machine's share of the scenario's `[replies]`: newsrooms' posts, and sources' checks.
+//!
+//! The machine's first reply from each mailbox is a probe, which is sealed to the machine's passphrase.
+//! Each check is for a random mailbox, and must return exactly its probe. The other replies have random
+//! content, and tags that form threads of uneven length.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use qmix::devnet::get_mailbox_name;
+use qmix_client::connection::Connection;
+use qmix_client::source::{SendError, Source};
+use qmix_crypto::{ReplySeed, SealedReply};
+use qmix_newsroom::NewsroomKey;
+use qmix_protocol::replies::{MAX_LAG_EPOCH_COUNT, Reply, ReplyTag, TableStatus};
+use qmix_protocol::{CascadeId, Epoch};
+use rand::Rng;
+use rand_distr::{Distribution, Poisson};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::sleep;
+
+use super::agent::Agent;
+use super::record::Record;
+use crate::report::Percentiles;
+use crate::scenario::interpolate_points;
+
+const TICK_SECONDS: f64 = 0.02;
+/// The probability that a mailbox's next reply continues the thread of its previous one. Threads then
+/// have 2 replies on average, and one in 128 has 8 or more.
+const THREAD_CONTINUATION_PROBABILITY: f64 = 0.5;
+const MAX_POST_ATTEMPT_COUNT: usize = 5;
+
+/// The results of one machine, or the sum of all.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ReplyResults {
+    pub offered_count: u64,
+    pub saved_count: u64,
+    /// The duration of each check that ended without an error.
+    pub check_seconds: Vec<f32>,
+    /// The checks among those that returned their probe.
+    pub found_count: u64,
+    pub failed_check_count: u64,
+    /// From an exit member's newest table at the end of the load.
+    pub table_reply_count: u64,
+    /// The queries and answers of one check of that table, for all members.
+    pub check_bytes: u64,
+}
+
+impl ReplyResults {
+    pub fn add_results(&mut self, other: &Self) {
+        self.offered_count += other.offered_count;
+        self.saved_count += other.saved_count;
+        self.check_seconds.extend(&other.check_seconds);
+        self.found_count += other.found_count;
+        self.failed_check_count += other.failed_check_count;
+        self.table_reply_count = self.table_reply_count.max(other.table_reply_count);
+        self.check_bytes = self.check_bytes.max(other.check_bytes);
+    }
+
+    pub fn summarize_results(mut self) -> ReplyReport {
+        ReplyReport {
+            offered_count: self.offered_count,
+            saved_count: self.saved_count,
+            check_count: self.check_seconds.len() as u64 + self.failed_check_count,
+            found_count: self.found_count,
+            failed_check_count: self.failed_check_count,
+            check_seconds: Percentiles::compute(&mut self.check_seconds),
+            table_reply_count: self.table_reply_count,
+            check_bytes: self.check_bytes,
+        }
+    }
+}
+
+/// See [`ReplyResults`].
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct ReplyReport {
+    pub offered_count: u64,
+    pub saved_count: u64,
+    pub check_count: u64,
+    pub found_count: u64,
+    pub failed_check_count: u64,
+    pub check_seconds: Percentiles,
+    pub table_reply_count: u64,
+    pub check_bytes: u64,
+}
+
+impl std::fmt::Display for ReplyReport {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let Self { offered_count, saved_count, table_reply_count, check_bytes, .. } = self;
+        let Self { check_count, found_count, failed_check_count, check_seconds, .. } = self;
+        write!(
+            formatter,
+            "replies: {offered_count} offered, {saved_count} saved, {table_reply_count} in the table\n\
+             checks: {check_count} of up to {check_bytes} bytes, {found_count} with a reply, \
+             {failed_check_count} failed; {check_seconds}"
+        )
+    }
+}
+
+struct PlannedReply {
+    mailbox: usize,
+    tag: ReplyTag,
+    is_probe: bool,
+}
+
+#[derive(Default)]
+struct State {
+    results: ReplyResults,
+    /// The epoch of each mailbox's probe, once it has a receipt.
+    probe_epochs: Vec<Option<Epoch>>,
+    /// The highest epoch in which a reply has got a receipt.
+    latest_epoch: Epoch,
+    first_check_error: Option<String>,
+}
+
+struct ReplyLoad {
+    agent: Arc<Agent>,
+    source: Source,
+    cascade: CascadeId,
+    seed: ReplySeed,
+    keys: Vec<NewsroomKey>,
+    state: Mutex<State>,
+}
+
+/// Posts and checks until the end of the load, and records the results.
+pub async fn run_replies(agent: Arc<Agent>, source: Source) -> Result<()> {
+    let Agent { scenario, placement, machine, clock, recorder, .. } = &*agent;
+    const SHARE_COUNT: usize = 1 << 20;
+    let share =
+        placement.clients.count_local_pages(*machine, SHARE_COUNT) as f64 / SHARE_COUNT as f64;
+    let Some(settings) = scenario.replies.as_ref().filter(|_| share > 0.0) else { return Ok(()) };
+    let (directory, mailbox_count) = (source.get_directory(), scenario.traffic.mailboxes as usize);
+    let load = Arc::new(ReplyLoad {
+        cascade: directory.get_reply_cascade().context("the network has no reply cascade")?.id,
+        seed: ReplySeed::derive(&format!("machine {machine}"), directory.network),
+        keys: (0..mailbox_count as u32)
+            .map(|index| placement.spec.derive_newsroom_key(index))
+            .collect(),
+        state: State { probe_epochs: vec![None; mailbox_count], ..State::default() }.into(),
+        agent: agent.clone(),
+        source,
+    });
+    let (mut tasks, mut tags) = (JoinSet::new(), Vec::new());
+    let (mut tick_time, mut next_mailbox) = (0.0, 0);
+    while tick_time < scenario.duration_seconds {
+        clock.sleep_until(tick_time).await;
+        let draw_count = |points| {
+            let mean = interpolate_points(points, tick_time) * share * TICK_SECONDS;
+            Poisson::new(mean).map_or(0, |counts| counts.sample(&mut rand::rng()) as usize)
+        };
+        let plan_reply = |_| {
+            let (mailbox, is_probe) = (next_mailbox, next_mailbox == tags.len());
+            next_mailbox = (mailbox + 1) % mailbox_count;
+            tags.extend(is_probe.then(draw_tag));
+            if !rand::random_bool(THREAD_CONTINUATION_PROBABILITY) {
+                tags[mailbox] = draw_tag();
+            }
+            PlannedReply { mailbox, tag: tags[mailbox], is_probe }
+        };
+        let replies = Vec::from_iter((0..draw_count(&settings.post_rate)).map(plan_reply));
+        if !replies.is_empty() {
+            tasks.spawn(load.clone().post_replies(replies));
+        }
+        for _ in 0..draw_count(&settings.check_rate) {
+            tasks.spawn(load.clone().check_probe(rand::random_range(0..mailbox_count), tick_time));
+        }
+        while let Some(result) = tasks.try_join_next() {
+            result??;
+        }
+        tick_time += TICK_SECONDS;
+    }
+    tasks.join_all().await.into_iter().collect::<Result<()>>()?;
+    let table_size = load.measure_table().await;
+    let State { mut results, first_check_error, .. } = std::mem::take(&mut *load.lock_state());
+    (results.table_reply_count, results.check_bytes) = table_size.unwrap_or_default();
+    let late_count = results
+        .check_seconds
+        .iter()
+        .filter(|&&time| f64::from(time) > settings.max_check_seconds)
+        .count();
+    let (failed_count, unsaved_count) =
+        (results.failed_check_count, results.offered_count - results.saved_count);
+    recorder.record(Record::Replies(results));
+    ensure!(
+        failed_count == 0,
+        "{failed_count} checks for replies failed: {}",
+        first_check_error.unwrap_or_default()
+    );
+    ensure!(
+        late_count == 0,
+        "{late_count} checks took over max_check_seconds {}",
+        settings.max_check_seconds
+    );
+    ensure!(
+        unsaved_count == 0,
+        "{unsaved_count} replies got no receipt in {MAX_POST_ATTEMPT_COUNT} attempts"
+    );
+    Ok(())
+}
+
+fn draw_tag() -> ReplyTag {
+    ReplyTag::derive(&rand::random(), 0)
+}
+
+impl ReplyLoad {
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no code panics under the lock")
+    }
+
+    fn seal_reply(&self, planned: &PlannedReply) -> Result<(ReplyTag, SealedReply)> {
+        let rng = &mut rand::rng();
+        if !planned.is_probe {
+            return Ok((
+                planned.tag,
+                SealedReply { encapsulation: rng.random(), ciphertext: rng.random() },
+            ));
+        }
+        let reply_key = self.seed.derive_key(&self.keys[planned.mailbox].get_public().sealing_key);
+        let (network, text) =
+            (self.source.get_directory().network, get_mailbox_name(planned.mailbox as u32));
+        Ok((
+            ReplyTag::derive(&reply_key, 0),
+            SealedReply::seal(rng, network, &reply_key, text.as_bytes())?,
+        ))
+    }
+
+    /// The replies share one health check. Each is posted again after a failure, as a newsroom would.
+    async fn post_replies(self: Arc<Self>, planned: Vec<PlannedReply>) -> Result<()> {
+        self.lock_state().results.offered_count += planned.len() as u64;
+        let timeout = Duration::from_secs_f64(self.agent.scenario.traffic.timeout_seconds);
+        let mut pending = Vec::new();
+        for reply in planned {
+            pending.push((self.seal_reply(&reply)?, reply));
+        }
+        for attempt_index in 0..MAX_POST_ATTEMPT_COUNT {
+            sleep(Duration::from_secs(attempt_index as u64)).await;
+            let Ok(keys) = self.source.check_cascade(self.cascade).await else { continue };
+            let (load, epoch) = (self.clone(), keys.epoch);
+            let build_packets = move || {
+                let encode_body =
+                    |((tag, sealed), planned): &((ReplyTag, SealedReply), PlannedReply)| {
+                        let secret = load.keys[planned.mailbox].acknowledgement_secret();
+                        let reply =
+                            Reply::sign(secret, &keys.seal_context, 0, *tag, sealed.clone());
+                        keys.encode_body(&reply.to_entry()).expect("every reply has an encoding")
+                    };
+                (
+                    keys.wrap_bodies(&Vec::from_par_iter(pending.par_iter().map(encode_body))),
+                    pending,
+                )
+            };
+            let (packets, posted) = spawn_blocking(build_packets).await?;
+            let posts = packets.into_iter().map(|packet| self.source.post_packet(packet, timeout));
+            let results: Vec<Result<_, SendError>> = futures_util::future::join_all(posts).await;
+            pending = Vec::new();
+            let state = &mut *self.lock_state();
+            for (item, result) in posted.into_iter().zip(results) {
+                if result.is_err() {
+                    pending.push(item);
+                    continue;
+                }
+                state.results.saved_count += 1;
+                state.latest_epoch = state.latest_epoch.max(epoch);
+                if item.1.is_probe {
+                    state.probe_epochs[item.1.mailbox] = Some(epoch);
+                }
+            }
+            if pending.is_empty() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if a complete check lacks a probe whose file must exist, or has any other reply.
+    async fn check_probe(self: Arc<Self>, mailbox: usize, scheduled_time: f64) -> Result<()> {
+        let is_required = {
+            let state = self.lock_state();
+            state.probe_epochs[mailbox]
+                .is_some_and(|epoch| epoch.0 + MAX_LAG_EPOCH_COUNT < state.latest_epoch.0)
+        };
+        let (name, seed) = (get_mailbox_name(mailbox as u32), self.seed.clone());
+        let (replies, error) = self.source.check_replies(|| seed, &name).await;
+        ensure!(
+            replies.iter().all(|reply| *reply.text == name.as_bytes()),
+            "a check of {name} returned a wrong reply"
+        );
+        let state = &mut *self.lock_state();
+        if let Some(error) = error {
+            state.results.failed_check_count += 1;
+            state.first_check_error.get_or_insert(error.to_string());
+            return Ok(());
+        }
+        ensure!(
+            replies.len() == 1 || (replies.is_empty() && !is_required),
+            "a check of {name} returned {} replies; expected 1",
+            replies.len()
+        );
+        state.results.found_count += replies.len() as u64;
+        state.results.check_seconds.push((self.agent.clock.get_seconds() - scheduled_time) as f32);
+        Ok(())
+    }
+
+    /// Returns the replies in the newest table of the first exit member that names one, and a check's bytes.
+    async fn measure_table(&self) -> Option<(u64, u64)> {
+        let (directory, cascade) = (self.source.get_directory(), self.cascade);
+        let (relays, path) = (
+            directory.get_bucket_group(cascade)?.relays,
+            format!("/v1/cascades/{cascade}/buckets/reply-table"),
+        );
+        for relay in relays {
+            let request = async {
+                let status: TableStatus = Connection::open(relay, None)
+                    .await
+                    .ok()?
+                    .post_borsh(&path, &(), 1 << 16)
+                    .await
+                    .ok()?;
+                status.tables.into_iter().next()
+            };
+            if let Ok(Some(table)) = tokio::time::timeout(Duration::from_secs(2), request).await {
+                let member_bytes = table.compute_query_bytes() + table.compute_answer_bytes();
+                return Some((table.reply_count.into(), (member_bytes * relays.len()) as u64));
+            }
+        }
+        None
+    }
+}
