@@ -117,8 +117,14 @@ fn get_epoch_duration(parameters: &Parameters) -> Duration {
 }
 
 impl SourceCore {
+    /// Returns one epoch, stretched as the network has stretched the page interval. So the dummy checks
+    /// of any number of pages remain a fixed share of the cover that the cascades carry.
     fn compute_round_interval(&self) -> Option<Duration> {
-        Some(get_epoch_duration(&self.get_directory().get_reply_cascade()?.parameters))
+        let directory = self.get_directory();
+        let parameters = &directory.get_reply_cascade()?.parameters;
+        let page_interval_ms = self.get_page_interval().unwrap_or_default().as_millis() as f64;
+        let factor = page_interval_ms / f64::from(parameters.page_interval_ms.max(1));
+        Some(get_epoch_duration(parameters).mul_f64(factor.max(1.0)))
     }
 
     /// The task ends when the last clone of the feed is dropped.
