@@ -158,7 +158,7 @@ impl Session {
         (member, relay): (usize, RelayDescriptor),
     ) -> StatusResponse {
         let mut connection = Connection::open(&self.io, relay.into()).await.ok()?;
-        connection.run_handshake(false).await.ok()?;
+        connection.run_handshake(None).await.ok()?;
         let status = connection.request_value(MemberRequest::ReplyTable { cascade }).await.ok()?;
         Some((member, connection, status))
     }
