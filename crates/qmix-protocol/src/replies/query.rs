@@ -46,7 +46,7 @@ pub struct TableStatus {
     pub head: Option<Certificate<ReplyHeader>>,
     pub latest_batch: Option<BatchCertificate>,
     pub directory_version: u64,
-    /// The tables for which the member answers queries.
+    /// The tables for which the member answers queries, newest first.
     pub tables: Vec<TableHeader>,
 }
 

@@ -45,7 +45,8 @@ struct Survey {
 }
 
 impl Survey {
-    /// Returns a table of the head that f+1 members list: one that has not failed, with the most votes.
+    /// Returns a table of the head that f+1 members list: one that has not failed, with the most votes,
+    /// and then the first in a list, which omits expired replies.
     fn select_table(
         &self,
         committee: &Committee,
@@ -54,7 +55,7 @@ impl Survey {
         let head_digest = self.head?.compute_digest();
         let lists = self.responses.iter().map(|(.., status)| &status.tables);
         let count_votes = |table| lists.clone().filter(|list| list.contains(table)).count();
-        (lists.clone().flatten())
+        (lists.clone().flatten().rev())
             .filter(|table| {
                 table.head_digest == head_digest && count_votes(table) > committee.fault_count()
             })
