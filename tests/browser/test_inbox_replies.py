@@ -97,9 +97,7 @@ def test_draft_survives_arrivals_and_an_oversized_one_is_refused(
     expect(page.locator(".open-tip").last).to_have_text("Tip 637")
 
 
-def test_replies_survive_a_kill_and_are_published(
-    page: Page, tmp_path: Path
-) -> None:
+def test_replies_survive_a_kill_and_are_published(page: Page, tmp_path: Path) -> None:
     store, badge = tmp_path / "newsroom-0.inbox", page.locator(".reply .badge")
     arguments = Devnet(tmp_path).get_newsroom_arguments("newsroom-0")
 
