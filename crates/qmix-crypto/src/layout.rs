@@ -1,5 +1,7 @@
 //! Which members hold which layer, and the packet lengths that follow from the layer count.
 
+use JoinKind::{Direct, Without};
+
 use crate::{BUCKET_ENTRY_BYTES, CryptoError};
 
 /// Length of the X25519 element that starts an envelope.
@@ -12,13 +14,26 @@ type ExcludedMembers = &'static [&'static [u8]];
 
 const EXCLUDED_MEMBERS_ONE_FAULT: ExcludedMembers = &[&[0], &[1], &[2], &[3]];
 
+/// Which holders of a layer push data to the member that joins at the next one. Any 2f of them include
+/// f honest ones, so a fragment of 1/f from each suffices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JoinKind {
+    /// Only the holder that leaves, with a whole copy.
+    Direct,
+    /// All but the member with this index.
+    Without(u8),
+    /// All but the previous step's joiner, which gets the result last. Consecutive joins thus wait for
+    /// each other's headers, and not for each other's data. At step 1, all but the holder that leaves.
+    WithoutLastJoiner,
+}
+
 /// How a group takes a batch through its layers. A cascade keeps its plan for life, since its seeds
 /// are bound to the order, and a batch that was cut in two ways would have two sets of steps.
 struct LayerPlan {
     excluded_pairs: ExcludedMembers,
-    /// The steps that only the leaving holder sends to the joining one. Whichever two members are
-    /// faulty, every layer must keep three honest holders that get its input.
-    direct_steps: &'static [usize],
+    /// The kind of each join, from step 1. Whichever two members are faulty, every layer must keep three
+    /// honest holders that get its input. If it is empty, all are [`JoinKind::WithoutLastJoiner`].
+    join_kinds: &'static [JoinKind],
     max_slice_count: u8,
 }
 
@@ -32,7 +47,7 @@ const PLANS: [LayerPlan; LayerLayout::LATEST_ORDER as usize] = [
             &[0, 5], &[0, 2], &[2, 3], &[2, 6], &[3, 6], &[5, 6], &[3, 5],
             &[3, 4], &[4, 6], &[0, 6], &[1, 6], &[0, 1], &[1, 3], &[0, 3],
         ],
-        direct_steps: &[],
+        join_kinds: &[],
         max_slice_count: 8,
     },
     // No member joins more than three times. Five paths carry three fragments of each slice.
@@ -42,17 +57,21 @@ const PLANS: [LayerPlan; LayerLayout::LATEST_ORDER as usize] = [
             &[3, 5], &[3, 4], &[2, 4], &[2, 3], &[3, 6], &[2, 6], &[2, 5],
             &[5, 6], &[1, 5], &[1, 6], &[1, 4], &[0, 4], &[4, 6], &[0, 6],
         ],
-        direct_steps: &[],
+        join_kinds: &[],
         max_slice_count: 8,
     },
-    // Every other join is direct. See `journal/direct-joins.md`.
+    // No path carries more than one copy of a slice. See `journal/direct-joins.md`.
     LayerPlan {
         excluded_pairs: &[
-            &[0, 1], &[1, 2], &[0, 2], &[0, 3], &[2, 3], &[2, 4], &[3, 4],
-            &[3, 5], &[4, 5], &[0, 5], &[0, 4], &[0, 6], &[4, 6], &[1, 4],
-            &[1, 3], &[3, 6], &[1, 6], &[1, 5], &[2, 5], &[2, 6], &[5, 6],
+            &[5, 6], &[0, 5], &[4, 5], &[0, 4], &[0, 1], &[1, 6], &[1, 3],
+            &[3, 4], &[3, 6], &[4, 6], &[2, 4], &[1, 4], &[1, 2], &[1, 5],
+            &[2, 5], &[3, 5], &[2, 3], &[0, 3], &[0, 2], &[0, 6], &[2, 6],
         ],
-        direct_steps: &[1, 3, 5, 7, 9, 11, 13, 15, 17, 19],
+        join_kinds: &[
+            Without(3), Direct, Without(0), Direct, Without(4), Direct, Without(6),
+            Direct, Without(1), Without(3), Direct, Without(6), Direct, Without(2),
+            Direct, Without(1), Direct, Without(2), Direct, Without(4),
+        ],
         max_slice_count: 16,
     },
 ];
@@ -61,7 +80,7 @@ const PLANS: [LayerPlan; LayerLayout::LATEST_ORDER as usize] = [
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LayerLayout {
     excluded_members: ExcludedMembers,
-    direct_steps: &'static [usize],
+    join_kinds: &'static [JoinKind],
     max_slice_count: u8,
 }
 
@@ -78,16 +97,16 @@ impl LayerLayout {
     pub fn with_order(fault_count: usize, layer_order: u32) -> Result<Self, CryptoError> {
         let plan = PLANS.get((layer_order as usize).wrapping_sub(1));
         let plan = plan.ok_or(CryptoError::UnsupportedLayerOrder { layer_order })?;
-        let (excluded_members, direct_steps) = match fault_count {
+        let (excluded_members, join_kinds) = match fault_count {
             1 => (EXCLUDED_MEMBERS_ONE_FAULT, &[][..]),
-            2 => (plan.excluded_pairs, plan.direct_steps),
+            2 => (plan.excluded_pairs, plan.join_kinds),
             _ => {
                 let layer_count = count_layers(fault_count)
                     .map_or_else(|| "over 2^64".to_owned(), |count| count.to_string());
                 return Err(CryptoError::UnsupportedFaultCount { fault_count, layer_count });
             }
         };
-        Ok(Self { excluded_members, direct_steps, max_slice_count: plan.max_slice_count })
+        Ok(Self { excluded_members, join_kinds, max_slice_count: plan.max_slice_count })
     }
 
     pub fn fault_count(&self) -> usize {
@@ -116,9 +135,11 @@ impl LayerLayout {
         self.excluded_members[layer].iter().fold(all_members, |mask, member| mask & !(1 << member))
     }
 
-    /// Returns whether the join after `step` layers is direct.
-    pub fn is_direct_step(&self, step: usize) -> bool {
-        self.direct_steps.contains(&step)
+    /// Returns the kind of the join after `step` layers, or `None` unless that is between two layers.
+    pub fn get_join_kind(&self, step: usize) -> Option<JoinKind> {
+        (1..self.layer_count())
+            .contains(&step)
+            .then(|| self.join_kinds.get(step - 1).copied().unwrap_or(JoinKind::WithoutLastJoiner))
     }
 
     /// Returns the length of a bucket entry inside `envelope_count` whole envelopes of format 1.

@@ -36,7 +36,7 @@ pub use error::CryptoError;
 pub use handoff::HandoffKey;
 pub use identity::{IdentitySecret, PublicIdentity, Signature};
 pub use layer_key::{EnvelopeKeys, LayerContext, LayerPublicKey, LayerSecret, LayerSeed};
-pub use layout::LayerLayout;
+pub use layout::{JoinKind, LayerLayout};
 pub use mailbox::{
     BUCKET_ENTRY_BYTES, MAX_LISTED_PART_BYTES, MAX_PART_BYTES, MAX_PART_COUNT, MAX_TIP_BYTES,
     MailboxPublicKey, MailboxSecret, OpenedTip, PartManifest, SealContext, TipId, TipPart,

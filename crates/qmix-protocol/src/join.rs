@@ -1,6 +1,6 @@
 //! Who sends what at each join of a layer order. See `journal/direct-joins.md`.
 
-use qmix_crypto::LayerLayout;
+use qmix_crypto::{JoinKind, LayerLayout};
 
 use crate::ids::{MemberIndex, MemberSet};
 
@@ -12,9 +12,7 @@ pub struct Join {
     pub joiner: MemberIndex,
     /// The holders of the previous layer. All of them push a header.
     pub holders: MemberSet,
-    /// Those of them that also push shards. Unless the join is direct, they are 2f, and the remaining
-    /// holder is the previous joiner, which gets the result last. Consecutive joins thus wait for each
-    /// other's headers, and not for each other's data. At step 1 it is the holder that leaves.
+    /// Those of them that also push shards.
     pub shard_senders: MemberSet,
     /// In a direct join, the only shard sender, whose shards are whole chunks. If it is faulty, the
     /// joiner skips its layers until its next join.
@@ -24,17 +22,17 @@ pub struct Join {
 impl Join {
     /// Returns `None` unless `step` is between two layers.
     pub fn new(layout: LayerLayout, step: usize) -> Option<Self> {
-        if !(1..layout.layer_count()).contains(&step) {
-            return None;
-        }
+        let kind = layout.get_join_kind(step)?;
         let get_holders = |layer| MemberSet(layout.get_holder_mask(layer));
         let (holders, next_holders) = (get_holders(step - 1), get_holders(step));
         let joiner = next_holders.difference(holders).iter().next()?;
-        let leaving_holder = holders.difference(next_holders).iter().next();
-        let direct_sender = leaving_holder.filter(|_| layout.is_direct_step(step));
-        let adjacent_holders = get_holders(if step == 1 { 1 } else { step - 2 });
-        let shard_senders =
-            direct_sender.map_or(holders.intersection(adjacent_holders), MemberSet::of);
+        let shard_senders = match kind {
+            JoinKind::Direct => holders.difference(next_holders),
+            JoinKind::Without(member) => holders.difference(MemberSet::of(MemberIndex(member))),
+            JoinKind::WithoutLastJoiner if step == 1 => holders.intersection(next_holders),
+            JoinKind::WithoutLastJoiner => holders.intersection(get_holders(step - 2)),
+        };
+        let direct_sender = shard_senders.iter().next().filter(|_| kind == JoinKind::Direct);
         Some(Self { step, joiner, holders, shard_senders, direct_sender })
     }
 
