@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use qmix_crypto::Chunk;
 use qmix_protocol::blob::Blob;
+use qmix_protocol::join::Join;
 use qmix_protocol::transfer::{self, ErasureCode, Fragment, ObjectId, Part, decode_chunk};
-use qmix_protocol::{BatchNumber, Epoch, MemberIndex, Message};
+use qmix_protocol::{BatchNumber, Epoch, MemberIndex, MemberSet, Message};
 
 use crate::group::{Group, MIN_BATCH_SIZE, Tip, convert_posted};
 
-/// Members 0, 1 and 2 attest both. The first is a coded join, and member 0 sends the second directly.
+/// A direct join and a coded one.
 const STEPS: [usize; 2] = [8, 9];
 
 fn build_object(step: usize) -> ObjectId {
@@ -31,8 +32,8 @@ fn mix_victim(group: &mut Group) -> Tip {
     victim
 }
 
-/// Returns the true step with only the victim's packet in its first two thirds. The shards of members
-/// 0 and 1 decode to it, so only the count of headers can reject it.
+/// Returns the true step with only the victim's packet in its first two thirds. The colluders' shards
+/// decode to it, so only the count of headers can reject it.
 fn forge_step(step: usize) -> Blob {
     let target = build_object(step);
     let mut group = Group::start();
@@ -62,7 +63,7 @@ fn forge_step(step: usize) -> Blob {
     Blob { chunks: vec![Chunk::new(bytes.into())] }
 }
 
-/// The first `colluder_count` members send the forged step. Runs are deterministic, so it fits this one.
+/// `colluder_count` holders send the forged step. Runs are deterministic, so it fits this one.
 fn run_attack(step: usize, colluder_count: usize) -> Outcome {
     let (mut group, forged) = (Group::start(), forge_step(step));
     let target = build_object(step);
@@ -71,9 +72,13 @@ fn run_attack(step: usize, colluder_count: usize) -> Outcome {
     let peel_forged = |end| group.peel_packets(step..end, &forged.to_slices());
     let results: Vec<_> = (step + 1..=layout.layer_count()).map(peel_forged).collect();
 
+    let join = Join::new(layout, step).unwrap();
+    let holders =
+        join.shard_senders.iter().chain(join.holders.difference(join.shard_senders).iter());
+    let colluders: MemberSet = holders.take(colluder_count).collect();
     let mut delayed_senders = BTreeSet::new();
     group.interceptor = Box::new(move |sender, mut message| {
-        let is_colluder = sender.index() < colluder_count;
+        let is_colluder = colluders.contains(sender);
         let forge_fragment = || Fragment::encode(&forged, code, sender);
         match &mut message {
             Message::Transfer(transfer::Message::Header { object, header })
@@ -118,7 +123,7 @@ fn run_attack(step: usize, colluder_count: usize) -> Outcome {
         _ => false,
     };
     let mut honest_messages =
-        group.messages.iter().filter(|(sender, _)| sender.index() >= colluder_count);
+        group.messages.iter().filter(|(sender, _)| !colluders.contains(*sender));
     let batch_size = 1 + MIN_BATCH_SIZE;
     Outcome {
         was_released: honest_messages.any(|(sender, message)| {

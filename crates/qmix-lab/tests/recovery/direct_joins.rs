@@ -65,6 +65,6 @@ fn batch_arrives_after_the_timeout_in_each_group_if_two_members_and_all_direct_j
     let normal_duration = measure_delivery(&mut cascade);
     withhold_data(&mut cascade, MemberSet(0b1100), MemberSet::all(7));
     let extra_seconds = (measure_delivery(&mut cascade) - normal_duration).as_secs_f64();
-    // Each of two groups waits 8 s, and then up to one retry of 2 s at each of ten direct joins.
-    assert!((14.0..56.0).contains(&extra_seconds), "{extra_seconds} s");
+    // Each of two groups waits 8 s, and then up to one retry of 2 s at each of nine direct joins.
+    assert!((14.0..52.0).contains(&extra_seconds), "{extra_seconds} s");
 }

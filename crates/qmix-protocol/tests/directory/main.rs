@@ -111,7 +111,7 @@ fn cascade_of_a_released_format_keeps_its_layer_order() {
     };
     assert_eq!(list_joins(released.cascades[0].parameters.clone()), [2, 6, 8, 14]);
     assert_eq!(list_joins(Parameters { layer_order: 2, ..Parameters::default() }), [8, 16]);
-    assert_eq!(list_joins(Parameters::default()), [10, 19]);
+    assert_eq!(list_joins(Parameters::default()), [3, 16]);
 
     let mut successor = Directory { version: 6, ..released.clone() };
     successor.cascades[0].parameters = Parameters::default();

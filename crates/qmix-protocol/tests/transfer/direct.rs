@@ -5,13 +5,19 @@ use std::time::Duration;
 use qmix_crypto::LayerLayout;
 use qmix_protocol::blob::Blob;
 use qmix_protocol::join::Join;
-use qmix_protocol::transfer::{ErasureCode, Fragment, Message, Missing, SendKind};
+use qmix_protocol::transfer::{ErasureCode, Fragment, Message, Missing, ObjectId, Part, SendKind};
 use qmix_protocol::window::RETRY_INTERVAL;
 use qmix_protocol::{Action, BatchNumber, GroupIndex, MemberIndex, Peer};
 
-use crate::group::{Group, STEP, build_blob, build_step};
+use crate::group::{Group, build_blob};
 
 const DIRECT_JOIN_TIMEOUT: Duration = Duration::from_secs(8);
+const DIRECT_STEP: u8 = 2;
+const STEP: ObjectId = build_step(1);
+
+const fn build_step(batch: u64) -> ObjectId {
+    ObjectId::Batch(BatchNumber(batch), Part::Step { step: DIRECT_STEP, slice: 0 })
+}
 
 struct Fixture {
     group: Group,
@@ -29,7 +35,7 @@ fn encode_fragment(blob: &Blob, sender: u8) -> Fragment {
 impl Fixture {
     fn new() -> Self {
         let layout = LayerLayout::new(2).unwrap();
-        let join = Join::new(layout, 1).unwrap();
+        let join = Join::new(layout, DIRECT_STEP.into()).unwrap();
         let other_holders = join.holders.difference(join.shard_senders);
         Self {
             group: Group::with_layout(layout),

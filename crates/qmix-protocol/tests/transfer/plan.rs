@@ -106,5 +106,5 @@ fn copies_of_a_batch_are_those_of_the_documentation() {
         format!("{max_egress:.1} from a member, {max_ingress:.1} to one, {max_path:.1} on a path")
     };
     assert_eq!(count_copies(2), "9.2 from a member, 6.0 to one, 1.5 on a path");
-    assert_eq!(count_copies(3), "7.2 from a member, 5.0 to one, 1.5 on a path");
+    assert_eq!(count_copies(3), "7.7 from a member, 5.0 to one, 1.0 on a path");
 }
