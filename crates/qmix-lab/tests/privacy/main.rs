@@ -12,6 +12,7 @@ mod member_configs;
 mod mirror;
 mod network;
 mod replay;
+mod reserve;
 mod slices;
 mod transition;
 mod unattested_input;

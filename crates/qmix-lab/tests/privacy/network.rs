@@ -1,4 +1,4 @@
-//! Two cascades of real relays, and a mirror that has a separate directory file for each reader.
+//! Two or more cascades of real relays, and a mirror that has a separate directory file for each reader.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
@@ -13,19 +13,21 @@ use qmix_client::config::{ClientConfig, DirectoryLocation};
 use qmix_client::directory::RELAY_FILE_PATH;
 use qmix_client::files::write_public_file;
 use qmix_client::source::{Source, Timing, Tip};
+use qmix_lab::byzantine::Controller;
 use qmix_protocol::CascadeId;
 use qmix_protocol::api::{MemberStatus, RefusalReason};
 use qmix_protocol::directory::CascadeState;
 use qmix_protocol::directory::{Directory, Parameters, SignedDirectory};
 use qmix_relay::{Environment, Relay, RelayConfig, RelayHandle};
 use tempfile::TempDir;
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
 use crate::member_clock::MemberClock;
 
 pub const TIMEOUT: Duration = Duration::from_secs(60);
-/// The mirror has one file for the victim, one for other sources, and one for each cascade's relays.
+/// The mirror has one file for the victim, one for other sources, one for the relays of cascade 0, and one
+/// for the other relays.
 pub const VICTIM: &str = "victim";
 pub const OTHER_SOURCES: &str = "other-sources";
 pub const CASCADES: [&str; 2] = ["cascade-0", "cascade-1"];
@@ -52,6 +54,9 @@ impl Hooks {
 pub struct Network {
     tasks: JoinSet<anyhow::Result<()>>,
     pub relays: Vec<RelayHandle>,
+    /// These have the order of `relays`. A controller affects only the relay's HTTPS routes.
+    pub controllers: Vec<Arc<Controller>>,
+    pub abort_handles: Vec<AbortHandle>,
     pub hooks: Arc<Hooks>,
     pub clock: Arc<MemberClock>,
     pub source_timing: Timing,
@@ -79,7 +84,7 @@ impl Network {
         parameters: Parameters,
     ) -> Self {
         let spec = NetworkSpec {
-            cascade_count: 2,
+            cascade_count: states.len().max(2) as u32,
             group_count: 1,
             group_size: 4,
             // The file exceeds the limit on the bodies of other requests.
@@ -92,6 +97,8 @@ impl Network {
         let mut network = Self {
             tasks: JoinSet::new(),
             relays: Vec::new(),
+            controllers: Vec::new(),
+            abort_handles: Vec::new(),
             hooks: Arc::new(Hooks { has_gossip, health_request_count: Arc::default() }),
             clock: Arc::default(),
             source_timing: Timing::DIRECT,
@@ -103,22 +110,28 @@ impl Network {
         network.publish_version(1, states, &[VICTIM, OTHER_SOURCES, CASCADES[0], CASCADES[1]]);
         for id in network.spec.list_relays() {
             let mut config = RelayConfig::load(&id.get_config_path(network.root.path())).unwrap();
-            config.network.directory = network.get_location(CASCADES[id.cascade as usize]);
+            config.network.directory = network.get_location(CASCADES[id.cascade.min(1) as usize]);
             let (hooks, clock) = (network.hooks.clone(), network.clock.clone());
             let count = hooks.health_request_count.clone();
+            let controller = Controller::new();
+            network.controllers.push(controller.clone());
             let production = Environment::new(&config);
             let environment = Environment {
                 check_health: Arc::new(move |relay, address, query| {
                     count.fetch_add(1, SeqCst);
                     (production.check_health)(relay, address, query)
                 }),
-                build_router: Arc::new(move |relay| hooks.build_router(relay)),
+                build_router: Arc::new(move |relay| {
+                    controller.wrap_router(hooks.build_router(relay), relay)
+                }),
                 build_member: Arc::new(move |member, _| clock.clone().wrap_member(member)),
                 ..production
             };
             let relay = Relay::start(environment, config).await.unwrap();
             network.relays.push(relay.get_handle());
-            network.tasks.spawn(relay.run_until(std::future::pending()));
+            network
+                .abort_handles
+                .push(network.tasks.spawn(relay.run_until(std::future::pending())));
         }
         for cascade in 0..states.len() as u32 {
             network.wait_for_members(cascade, is_ready).await;

@@ -25,6 +25,7 @@ mod replies;
 mod reply_mirror;
 mod reply_order;
 mod reply_retention;
+mod reserve;
 mod s3_server;
 mod source;
 mod succession;
