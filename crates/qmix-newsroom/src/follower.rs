@@ -251,7 +251,7 @@ impl FollowerMonitor {
                 stored_batch,
                 latest_batch: (subscription.limit_batch(subscription.group.get_latest_batch()))
                     .max(stored_batch),
-                is_reachable: subscription.group.is_reachable(),
+                is_reachable: subscription.group.is_reachable() || subscription.group.is_dormant(),
             }
         };
         self.subscriptions.borrow().iter().map(describe).collect()
@@ -338,14 +338,13 @@ impl Supervisor {
         for (_, handle) in self.abort_handles.extract_if(.., |id, _| !groups.contains_key(id)) {
             handle.abort();
         }
-        let cascade_count = groups.len() as u32;
         self.subscriptions.send_modify(|subscriptions| {
             subscriptions.retain(|id, _| groups.contains_key(id));
             for (id, group) in groups {
                 subscriptions.entry(id).or_insert_with(|| {
                     let subscription = Arc::new(Subscription::new(group, self.sink.clone()));
-                    let task =
-                        subscription.clone().run(self.bucket, self.added_version, cascade_count);
+                    let groups = self.network.groups.clone();
+                    let task = subscription.clone().run(self.bucket, self.added_version, groups);
                     self.abort_handles.insert(id, self.tasks.spawn(task));
                     subscription
                 });

@@ -46,6 +46,7 @@
 
 mod backup;
 mod directory_sync;
+mod dormancy;
 mod follower;
 mod inbox;
 mod key;
@@ -73,8 +74,9 @@ use qmix_protocol::{BatchNumber, CascadeId};
 pub use backup::{restore_backup, restore_encrypted_backup, restore_inbox, write_backup};
 pub use follower::{CascadeProgress, Follower, FollowerMonitor};
 pub use inbox::{
-    Inbox, Notice, ReplyRefusal, ReplySlot, ReplyState, StoredReply, StoredTip, TagError, Thread,
-    ThreadPosition, ThreadTag, TipCounts, TipFilter, normalize_reply_text,
+    Inbox, ListWindow, Notice, ReplyRefusal, ReplySlot, ReplyState, StoredReply, StoredTip,
+    TagError, Thread, ThreadPosition, ThreadTag, TipCounts, TipFilter, TipList,
+    normalize_reply_text,
 };
 pub use key::{KeyFormatError, NewsroomKey, NewsroomPublicKey};
 pub use key_ring::{KeyProblem, KeyRing, find_mailbox};

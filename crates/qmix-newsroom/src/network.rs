@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::NewsroomError;
 use super::directory_sync::{DirectorySync, get_request_timeout};
+use super::dormancy::OpenSetWatch;
 use super::outages::CHECK_INTERVAL;
 use qmix_client::buckets::ExitGroup;
 use qmix_client::config::ClientConfig;
@@ -28,6 +29,7 @@ pub struct ExitNetwork {
     pub(super) groups: watch::Receiver<ExitGroups>,
     /// The directory version that `groups` reflects.
     applied_version: watch::Receiver<u64>,
+    pub(super) open_set: OpenSetWatch,
     pub(super) proxy: Option<String>,
     directory_sync: Option<Arc<DirectorySync>>,
     _tasks: Arc<JoinSet<()>>,
@@ -81,7 +83,10 @@ impl ExitNetwork {
         let (sender, groups) = watch::channel(ExitGroups::new());
         let (version_sender, applied_version) = watch::channel(0);
         let (mut watchers, group_proxy) = (BTreeMap::new(), proxy.clone());
-        let mut apply_directory = move |directory: &Directory| {
+        let open_set = OpenSetWatch::new(directory.borrow().clone());
+        let shared_set = open_set.clone();
+        let mut apply_directory = move |directory: &Arc<Directory>| {
+            shared_set.set_directory(directory.clone());
             let mut groups = sender.borrow().clone();
             groups.retain(|&id, _| directory.get_bucket_group(id).is_some());
             watchers.retain(|id, _| groups.contains_key(id));
@@ -98,7 +103,7 @@ impl ExitNetwork {
                         Arc::new(ExitGroup::new(committee, listed.relays, group_proxy.clone()));
                     groups.insert(listed.cascade, group.clone());
                     let watcher: &mut JoinSet<()> = watchers.entry(listed.cascade).or_default();
-                    watcher.spawn(async move { group.watch_certificates().await });
+                    watcher.spawn(shared_set.watch_group(group));
                 }
             }
             sender.send_replace(groups);
@@ -117,6 +122,7 @@ impl ExitNetwork {
             directory,
             groups,
             applied_version,
+            open_set,
             proxy,
             directory_sync: None,
             _tasks: Arc::new(tasks),

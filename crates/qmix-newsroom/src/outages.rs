@@ -27,8 +27,10 @@ impl ExitNetwork {
     pub async fn watch_outages(&self, outages: &watch::Sender<Outages>) -> Infallible {
         loop {
             let directory = self.get_directory();
-            let active =
-                directory.cascades.iter().filter(|item| item.state == CascadeState::Active);
+            let active = directory.cascades.iter().filter(|item| match item.state {
+                CascadeState::Reserve => self.open_set.is_open(item.id),
+                state => state == CascadeState::Active,
+            });
             let checks = active.map(|cascade| {
                 let previous_reason = outages.borrow().get(&cascade.id).cloned();
                 async { Some((cascade.id, self.find_outage(cascade, previous_reason).await?)) }

@@ -155,7 +155,10 @@ impl RingProgress {
     /// Also counts the batches that are still in the spool.
     pub fn count_unopened_batches(&self) -> Result<u64, NewsroomError> {
         let count_batches = |(inbox, item): (&Inbox, &CascadeProgress)| {
-            Ok(item.latest_batch.0.saturating_sub(inbox.get_download_cursor(item.cascade)?.0))
+            Ok(item
+                .latest_batch
+                .0
+                .saturating_sub(inbox.get_reader().get_download_cursor(item.cascade)?.0))
         };
         self.iter_cascades().map(count_batches).sum()
     }

@@ -9,9 +9,10 @@ use qmix_protocol::mailbox::{MAX_REPLY_BYTES, VerifiedPage};
 use qmix_protocol::{BatchNumber, CascadeId, MemberIndex, MemberSet};
 use tokio::sync::{Mutex, OnceCell, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::follower::Scope;
+use super::network::ExitGroups;
 use super::position::{BucketPosition, PageRange};
 use super::segment::Segment;
 use super::sink::Sink;
@@ -71,10 +72,13 @@ impl Subscription {
         self: Arc<Self>,
         bucket: BucketIndex,
         added_version: u64,
-        cascade_count: u32,
+        groups: watch::Receiver<ExitGroups>,
     ) -> Result<(), NewsroomError> {
-        let interval =
-            MAX_ACKNOWLEDGEMENT_INTERVAL.min(ACKNOWLEDGEMENT_INTERVAL_PER_CASCADE * cascade_count);
+        let get_interval = || {
+            let polled_count = groups.borrow().values().filter(|group| !group.is_dormant()).count();
+            let interval = ACKNOWLEDGEMENT_INTERVAL_PER_CASCADE * polled_count.max(1) as u32;
+            interval.min(MAX_ACKNOWLEDGEMENT_INTERVAL)
+        };
         let start_reader = |position: BucketPosition, buffer_bytes| {
             let (group, first_batch) = (self.group.clone(), position.completed_batch.next());
             BucketReader::start_for_mailbox(group, bucket, added_version, first_batch, buffer_bytes)
@@ -100,7 +104,7 @@ impl Subscription {
         tokio::select! {
             result = self.store_bucket(reader, position) => result,
             result = rescan => result,
-            result = self.acknowledge_periodically(&members, interval) => result,
+            result = self.acknowledge_periodically(&members, get_interval) => result,
         }
     }
 
@@ -198,21 +202,23 @@ impl Subscription {
     async fn acknowledge_periodically(
         self: &Arc<Self>,
         members: &PolledMembers,
-        interval: Duration,
+        get_interval: impl Fn() -> Duration,
     ) -> Result<(), NewsroomError> {
         self.check_earlier_acknowledgements().await;
         let committee = &self.group.committee;
-        let phase = interval.mul_f64(rand::random());
-        let mut ticks = interval_at(Instant::now() + phase, interval);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let mut tick_time = Instant::now() + get_interval().mul_f64(rand::random());
         let mut requests = JoinSet::new();
         let (mut batch, mut confirmed_members) = (BatchNumber(0), MemberSet::default());
+        let mut attempt_count = 0;
         for index in (0..=committee.fault_count()).cycle() {
             let old_batch = self.group.get_latest_batch();
-            ticks.tick().await;
+            sleep_until(tick_time).await;
+            while tick_time <= Instant::now() {
+                tick_time += get_interval();
+            }
             let new_batch = old_batch.min(*self.stored_batch.borrow());
             if new_batch > batch {
-                (batch, confirmed_members) = (new_batch, MemberSet::default());
+                (batch, confirmed_members, attempt_count) = (new_batch, MemberSet::default(), 0);
             }
             while let Some(result) = requests.try_join_next() {
                 if let Ok((member, sent_batch)) = result
@@ -221,7 +227,10 @@ impl Subscription {
                     confirmed_members.insert(member);
                 }
             }
-            if batch.0 > 0 && confirmed_members.len() <= committee.fault_count() {
+            // A faulty member would otherwise keep every closed cascade's acknowledgements going.
+            let is_given_up = self.group.is_dormant() && attempt_count >= committee.member_count();
+            if batch.0 > 0 && confirmed_members.len() <= committee.fault_count() && !is_given_up {
+                attempt_count += 1;
                 let member = members.list_members()[index];
                 let request = self.clone().check_and_acknowledge(member, batch);
                 requests.spawn(async move { (member, request.await) });

@@ -98,12 +98,13 @@ fn blocked_output_of_a_tip_keeps_no_connection_open() {
 }
 
 #[test]
-fn interrupted_fetch_repeats_no_tip_and_killed_fetch_marks_the_one_that_it_may_repeat() {
+fn interrupted_fetch_repeats_no_tip_and_killed_fetch_marks_those_that_it_may_repeat() {
     let devnet = Devnet::start(&["--groups", "1"]);
     let inbox = Inbox::open(&devnet.path().join("newsroom-0.inbox")).unwrap();
     let mut command = devnet.create_fetch_command("newsroom-0");
     command.arg("--json").stdout(Stdio::piped());
     let mut objects: Vec<Value> = Vec::new();
+    let mut last_number = 0;
     // The pipe holds about 20 tips, so each signal arrives while tips remain.
     for signal in [Signal::TERM, Signal::KILL, Signal::INT].repeat(3) {
         let tips = Vec::from_iter((0..500).map(|_| (TipId(rand::random()), vec![b'x'; 2000])));
@@ -111,16 +112,21 @@ fn interrupted_fetch_repeats_no_tip_and_killed_fetch_marks_the_one_that_it_may_r
         let mut process = Process(command.spawn().unwrap());
         let lines = BufReader::new(process.0.stdout.take().unwrap()).lines();
         let mut printed = lines.map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());
+        let start = objects.len();
         objects.extend(printed.by_ref().take(20));
         send_signal(process.0.id(), signal);
         objects.extend(printed);
         process.0.wait().unwrap();
+        let run_numbers = objects[start..].iter().map(|object| object["number"].as_u64().unwrap());
+        let run_numbers = Vec::from_iter(run_numbers);
+        // Only the run after a kill starts with a tip that was printed before.
+        assert_eq!(run_numbers[0] <= last_number, signal == Signal::INT);
+        last_number = run_numbers[run_numbers.len() - 1];
     }
     objects.extend(parse_json_lines(&command.output().unwrap()));
-    assert_eq!(objects.iter().filter(|object| object["may_repeat"] == true).count(), 3);
-    objects.dedup_by(|next, previous| {
-        next["may_repeat"] == true && next["number"] == previous["number"]
-    });
+    let mut numbers = std::collections::HashSet::new();
+    objects
+        .retain(|object| numbers.insert(object["number"].as_u64()) || object["may_repeat"] != true);
     assert!(objects.iter().map(|object| object["number"].as_u64().unwrap()).eq(1..=4500));
 }
 

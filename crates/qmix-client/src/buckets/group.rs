@@ -41,6 +41,7 @@ pub struct ExitGroup {
     proxy: Option<String>,
     /// With the time at which this process learned of it.
     latest_batch: watch::Sender<(BatchNumber, Instant)>,
+    is_dormant: watch::Sender<bool>,
 }
 
 impl ExitGroup {
@@ -62,7 +63,7 @@ impl ExitGroup {
         };
         let endpoints = relays.iter().map(build_endpoint).collect();
         let latest_batch = watch::Sender::new((BatchNumber(0), Instant::now()));
-        Self { committee, endpoints, proxy, latest_batch }
+        Self { committee, endpoints, proxy, latest_batch, is_dormant: watch::Sender::new(false) }
     }
 
     /// Applies the addresses of a newer directory.
@@ -119,8 +120,31 @@ impl ExitGroup {
         self.lock_endpoint(member).has_failed = !has_answered;
     }
 
+    /// While the group is dormant, its readers request only batches that are known to exist.
+    pub fn set_dormant(&self, is_dormant: bool) {
+        self.is_dormant.send_replace(is_dormant);
+    }
+
+    pub fn is_dormant(&self) -> bool {
+        *self.is_dormant.borrow()
+    }
+
+    /// Waits until a reader whose next batch is `batch` has to request it, or until it has not to.
+    pub(super) async fn wait_for_demand(&self, batch: BatchNumber, is_demanded: bool) {
+        let (mut dormancy, mut latest) =
+            (self.is_dormant.subscribe(), self.latest_batch.subscribe());
+        while is_demanded
+            != (!*dormancy.borrow_and_update() || latest.borrow_and_update().0 >= batch)
+        {
+            tokio::select! {
+                _ = dormancy.changed() => {}
+                _ = latest.changed(), if is_demanded => {}
+            }
+        }
+    }
+
     /// Waits until this process has learned of no new batch for `duration`.
-    pub(super) async fn wait_until_idle(&self, duration: Duration) {
+    pub async fn wait_until_idle(&self, duration: Duration) {
         let get_end_time = || self.latest_batch.borrow().1 + duration;
         while Instant::now() < get_end_time() {
             sleep_until(get_end_time()).await;
@@ -128,7 +152,7 @@ impl ExitGroup {
     }
 
     /// Returns a time at which `batch` was known to be certified.
-    pub(super) async fn wait_until_certified(&self, batch: BatchNumber) -> Instant {
+    pub async fn wait_until_certified(&self, batch: BatchNumber) -> Instant {
         let mut receiver = self.latest_batch.subscribe();
         receiver.wait_for(|latest| latest.0 >= batch).await.expect("self holds the sender").1
     }

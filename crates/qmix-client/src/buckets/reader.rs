@@ -211,6 +211,10 @@ impl Scheduler {
     async fn run(mut self) {
         loop {
             let first_batch = self.first_pages.get_next_batch();
+            let group = self.fetcher.group.clone();
+            if !self.first_pages.is_finished() {
+                group.wait_for_demand(first_batch, true).await;
+            }
             if self.read_coded_batch(first_batch).await {
                 continue;
             }
@@ -223,6 +227,10 @@ impl Scheduler {
             let outcome = tokio::select! {
                 biased;
                 outcome = self.first_pages.read_pages() => outcome,
+                () = group.wait_for_demand(first_batch, false) => {
+                    self.prefetched.clear();
+                    continue;
+                }
                 Some(batch) = find_opening, if first_batch == BatchNumber(1) => {
                     self.skip_unopened_batches(batch).await;
                     continue;

@@ -6,6 +6,7 @@ mod deletion;
 mod earlier_tips;
 pub(super) mod encryption;
 mod keys;
+mod listing;
 mod long_tips;
 mod lookup;
 mod missing_entries;
@@ -35,6 +36,8 @@ use super::passphrase::Cipher;
 use super::{NewsroomError, Passphrase};
 use conversion::{FileAccess, open_and_convert};
 pub(super) use cursors::Cursors;
+use listing::CountCache;
+pub use listing::{ListWindow, TipList};
 pub use notices::Notice;
 use qmix_client::files::is_file_at_path;
 pub use replies::{ReplyRefusal, ReplySlot, ReplyState, StoredReply, normalize_reply_text};
@@ -63,6 +66,8 @@ const SHARED_INDEX_BYTES: u64 = 1 << 20;
 #[derive(Clone, Debug)]
 pub struct Inbox {
     connection: Arc<Mutex<Connection>>,
+    /// See [`Inbox::open_read_connection`].
+    read_connection: Option<Arc<Mutex<Connection>>>,
     path: Arc<Path>,
     /// `None` for an inbox in memory.
     absolute_path: Option<Arc<Path>>,
@@ -80,6 +85,7 @@ pub struct Inbox {
     unreadable_sequences: Option<Arc<[u64]>>,
     pub(super) cipher: Option<Arc<Cipher>>,
     search_cache: Arc<SearchCache>,
+    count_cache: Arc<CountCache>,
     pub(super) max_available_bytes: u64,
 }
 
@@ -131,6 +137,7 @@ impl Inbox {
         let (connection, access) = open_and_convert(&path, absolute_path.as_deref(), passphrase)?;
         let inbox = Self {
             connection: Arc::new(Mutex::new(connection)),
+            read_connection: None,
             path: path.into(),
             absolute_path,
             file_id,
@@ -144,10 +151,30 @@ impl Inbox {
             unreadable_sequences: None,
             cipher: None,
             search_cache: Arc::default(),
+            count_cache: Arc::default(),
             max_available_bytes: u64::MAX,
         };
         inbox.truncate_log();
         Ok(inbox)
+    }
+
+    /// Gives [`Inbox::get_reader`] of this handle and its later clones a second connection. An inbox
+    /// that is in memory, or is locked on a full disk, can have only one.
+    pub fn open_read_connection(&mut self) -> Result<(), NewsroomError> {
+        if let Some(absolute_path) = self.absolute_path.as_deref()
+            && self.conversion_error.is_none()
+            && !self.is_exclusive.load(Ordering::Relaxed)
+        {
+            let (connection, _) = open_connection(&self.path, Some(absolute_path))?;
+            self.read_connection = Some(Arc::new(Mutex::new(connection)));
+        }
+        Ok(())
+    }
+
+    /// Returns a handle for queries, which do not wait for a commit of `self`.
+    pub fn get_reader(&self) -> Self {
+        let connection = self.read_connection.as_ref().unwrap_or(&self.connection).clone();
+        Self { connection, ..self.clone() }
     }
 
     /// Fails if the inbox's path no longer names the open file. Nobody would find what is written
@@ -184,10 +211,11 @@ impl Inbox {
     /// Closes the file after the current transaction, although other threads may still have handles.
     /// Those fail from then on. Unless another process has the inbox open, no log remains.
     pub fn close(&self) -> Result<(), NewsroomError> {
-        self.run(|connection| {
+        let close = |connection: &mut Connection| {
             self.is_exclusive.store(false, Ordering::Relaxed);
             Connection::open_in_memory().map(|placeholder| *connection = placeholder)
-        })
+        };
+        self.get_reader().run(close).and(self.run(close))
     }
 
     /// Makes followers size the spool as if the disk had at most `max_available_bytes` free.

@@ -17,6 +17,8 @@ use crate::NewsroomError;
 
 /// An incomplete tip is printed this long after the start of the hour in which its last part arrived.
 const PART_TIMEOUT_SECONDS: u64 = 2 * 3600;
+/// The tips of this many sequences share the two fsyncs of the output and the cursor.
+const GROUP_SEQUENCE_COUNT: u64 = 1024;
 const CHECKSUM_DOMAIN: &str = "qmix/print-cursor";
 /// Exceeds every sequence. See [`Inbox::end_repeat_marks`].
 pub(super) const UNKNOWN_REPEAT_END: u64 = i64::MAX as u64;
@@ -179,12 +181,17 @@ impl Inbox {
         let mut cursor = self.run(|connection| PrintCursor::read_row(connection))?;
         let (mut has_started, mut has_sync_failed) = (false, false);
         let result = self.visit_tips_after(cursor.sequence, |tip| {
-            // All earlier tips are durable and recorded, so a crash repeats only this one.
-            sync_output().inspect_err(|_| has_sync_failed = true)?;
-            (cursor.synced_sequence, cursor.unsynced_end) = (cursor.sequence, tip.sequence);
-            let running = PrintCursor { may_repeat: true, ..cursor.clone() };
-            self.run_transaction(|transaction| running.write_row(transaction))?;
-            has_started = true;
+            if !has_started || tip.sequence > cursor.unsynced_end {
+                // All earlier tips are durable and recorded, so a crash repeats only this group.
+                sync_output().inspect_err(|_| has_sync_failed = true)?;
+                let group_end = tip.sequence.saturating_add(GROUP_SEQUENCE_COUNT - 1);
+                cursor.synced_sequence = cursor.sequence;
+                cursor.unsynced_end = self.get_last_sequence()?.clamp(tip.sequence, group_end);
+                let repeat_end = cursor.repeat_end.max(cursor.unsynced_end);
+                let running = PrintCursor { may_repeat: true, repeat_end, ..cursor.clone() };
+                self.run_transaction(|transaction| running.write_row(transaction))?;
+                has_started = true;
+            }
             let may_repeat = cursor.may_repeat || tip.sequence <= cursor.repeat_end;
             print(tip, may_repeat || self.may_be_printed_elsewhere(tip.sequence)?)?;
             (cursor.sequence, cursor.may_repeat) = (tip.sequence, false);

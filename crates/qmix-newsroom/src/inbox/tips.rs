@@ -381,16 +381,6 @@ impl Inbox {
         self.run(|connection| read_last_sequence(connection))
     }
 
-    pub fn count_tips(&self) -> Result<TipCounts, NewsroomError> {
-        let sql =
-            "SELECT (SELECT count(*) FROM tips), (SELECT count(*) FROM tips WHERE is_read = 0),
-             (SELECT count(*) FROM tips WHERE long_tip_id IS NOT NULL)";
-        let read_counts = |row: &Row| {
-            Ok(TipCounts { total: row.get(0)?, unread: row.get(1)?, incomplete: row.get(2)? })
-        };
-        self.run(|connection| connection.query_row(sql, [], read_counts))
-    }
-
     /// Returns whether a tip with `sequence` exists.
     pub fn set_read_state(&self, sequence: u64, is_read: bool) -> Result<bool, NewsroomError> {
         let sql = "UPDATE tips SET is_read = ?2 WHERE sequence = ?1";

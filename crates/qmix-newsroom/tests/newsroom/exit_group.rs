@@ -25,7 +25,8 @@ use qmix_protocol::directory::{
     Cascade, CascadeState, Directory, Mailbox, MailboxState, RelayDescriptor,
 };
 use qmix_protocol::ids::BucketIndex;
-use qmix_protocol::mailbox::{Acknowledgement, BucketTable, Page, ReadQuery, ReadReply};
+use qmix_protocol::mailbox::{Acknowledgement, BucketTable, Page, PartShard, ReadQuery, ReadReply};
+use qmix_protocol::open_set::{Condition, OpenSet, OpenSetCertificate, SignedVote, Vote};
 use qmix_protocol::replies::{Reply, ReplyFile, ReplyHeader, ReplyStatus};
 use qmix_protocol::{BatchNumber, CascadeId, Epoch, MemberSet};
 use rayon::prelude::*;
@@ -63,6 +64,10 @@ pub struct Requests {
     pub hidden_batch_count: watch::Sender<usize>,
     /// Requests for the batches up to this one wait.
     pub stalled_batch: watch::Sender<u64>,
+    /// Counts the requests for [`CASCADE`].
+    pub request_count: AtomicU64,
+    /// The members of cascades 0 and 1 serve it.
+    pub open_set: watch::Sender<Option<OpenSetCertificate>>,
     reply_files: Mutex<Vec<Arc<ReplyFile>>>,
 }
 
@@ -125,12 +130,19 @@ fn build_pages(signers: &[Signer], number: BatchNumber, entries: &Bytes) -> Vec<
     (0..).map_while(build_page).collect()
 }
 
+async fn serve_open_set(State(backlog): State<Arc<Backlog>>) -> Vec<u8> {
+    encode(&*backlog.requests.open_set.borrow())
+}
+
 async fn serve_request(
     State(backlog): State<Arc<Backlog>>,
     Path(operation): Path<String>,
     body: Bytes,
 ) -> Vec<u8> {
+    backlog.requests.request_count.fetch_add(1, Ordering::SeqCst);
     match operation.as_str() {
+        "open-set" => serve_open_set(State(backlog)).await,
+        "shard" => encode(&None::<PartShard>),
         "read" => {
             let query: ReadQuery = borsh::from_slice(&body).unwrap();
             backlog.requests.read_queries.lock().unwrap().push(query);
@@ -216,6 +228,7 @@ impl MockExitGroup {
         let requests = Arc::<Requests>::default();
         let router = Router::new()
             .route("/v1/cascades/0/buckets/{operation}", post(serve_request))
+            .route("/v1/cascades/1/buckets/open-set", post(serve_open_set))
             .route(RELAY_VERSION_PATH, get(async || encode(&1_u64)))
             .with_state(Arc::new(Backlog {
                 requests: requests.clone(),
@@ -284,6 +297,27 @@ impl MockExitGroup {
         files.push(
             ReplyFile { certificate: certify_statement(&self.signers, header), replies }.into(),
         );
+    }
+
+    /// Returns the certificate of a set that differs from `base` only in its sequence.
+    pub fn certify_open_set(&self, base: OpenSet) -> OpenSetCertificate {
+        let vote = Vote {
+            base: base.compute_rank(),
+            open_count: base.cascades.len() as u32,
+            page_interval_ms: None,
+            is_renewal_due: true,
+            conditions: (base.cascades.iter().map(|&id| (id, Condition::Pinned)))
+                .chain([(CASCADE, Condition::Ready)])
+                .collect(),
+        };
+        let sign = |signer: &Signer| {
+            (signer.index, SignedVote { vote: vote.clone(), signature: signer.sign(&vote) })
+        };
+        OpenSetCertificate {
+            base,
+            cascade: CASCADE,
+            votes: self.signers.iter().map(sign).collect(),
+        }
     }
 
     /// Lists the relays in a second cascade, for which they serve nothing.

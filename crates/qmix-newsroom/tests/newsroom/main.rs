@@ -1,5 +1,6 @@
 //! Tests of the newsroom library. Those with real bucket stores are in `qmix-relay`.
 
+mod busiest_newsroom;
 mod conversion;
 mod damage;
 mod damaged_lengths;
@@ -13,6 +14,7 @@ mod forged_parts;
 #[path = "../../../qmix-client/tests/source/mock/https.rs"]
 mod https;
 mod inbox;
+mod listing;
 mod long_tips;
 mod lost_segments;
 mod low_disk;
@@ -22,6 +24,7 @@ mod reply_files;
 mod reply_order;
 mod reply_rounds;
 mod rescans;
+mod reserve_cascades;
 mod restores;
 mod search;
 mod slow_link;

@@ -40,18 +40,23 @@ fn flipped_bit_in_the_print_cursor_hides_no_tip() {
 
 #[test]
 fn power_loss_repeats_only_marked_tips_and_omits_none_that_the_output_has_lost() {
-    const TIP_COUNT: u64 = 36;
+    const TIP_COUNT: u64 = 2100;
     let Workspace { inbox, root } = &Workspace::new();
     store_tips(inbox, TIP_COUNT as usize, b"tip");
     let (printed_sequence, synced_sequence) = (std::cell::Cell::new(0), std::cell::Cell::new(0));
     let print = |tip: &StoredTip, _| {
         printed_sequence.set(tip.sequence);
+        // The copies are made around the ends of the groups that share an fsync.
+        if (tip.sequence + 2) % 1024 > 4 && tip.sequence < TIP_COUNT {
+            return Ok(());
+        }
         let path = root.path().join(format!("copy-{}", tip.sequence));
         let source = Connection::open(inbox.path()).unwrap();
         source.execute("VACUUM INTO ?1", [path.to_str()]).unwrap();
         replace_boot_id(&path);
         let tips = print_new_tips(&Inbox::open(&path).unwrap());
-        assert!(tips[0].0 <= synced_sequence.get() + 1 && tips[0].0 == tip.sequence, "{tips:?}");
+        assert!(tips.iter().map(|tip| tip.0).eq(synced_sequence.get() + 1..=TIP_COUNT));
+        assert!(tips.iter().filter(|tip| tip.1).count() <= 1024);
         assert!(tips.iter().all(|&(sequence, may_repeat)| may_repeat || sequence > tip.sequence));
         Ok::<_, NewsroomError>(())
     };
@@ -87,25 +92,6 @@ fn known_issue_crash_after_the_output_of_a_tip_repeats_it_with_a_mark() {
     };
     inbox.print_new_tips(copy_inbox).unwrap();
     assert_eq!(print_new_tips(&Inbox::open(&path).unwrap()), [], "the tip is printed twice");
-}
-
-#[test]
-#[ignore = "a measurement"]
-fn measure_printing_to_a_file() {
-    let Workspace { inbox, root } = &Workspace::new();
-    store_tips(inbox, 10_000, &[b'x'; 2000]);
-    let file = std::fs::File::create(root.path().join("output")).unwrap();
-    let print = |tip: &StoredTip, _| {
-        std::io::Write::write_all(&mut &file, &tip.body).unwrap();
-        Ok::<_, NewsroomError>(())
-    };
-    let sync_output = || {
-        file.sync_data().unwrap();
-        Ok(())
-    };
-    let start_time = std::time::Instant::now();
-    inbox.print_and_sync_new_tips(print, sync_output).unwrap();
-    println!("{:?} for 10,000 tips", start_time.elapsed());
 }
 
 #[test]

@@ -20,6 +20,6 @@ pub use shards::{
     get_part_page_count,
 };
 pub use wire::{
-    CertificateQuery, MAX_READ_BATCH_COUNT, MAX_REPLY_BYTES, MAX_WAIT_MS, REFILL_WAIT_MS,
-    ReadQuery, ReadReply, SyncPosition, SyncReply, SyncRequest, TARGET_REPLY_BYTES,
+    CertificateQuery, MAX_READ_BATCH_COUNT, MAX_REPLY_BYTES, MAX_WAIT_MS, OpenSetQuery,
+    REFILL_WAIT_MS, ReadQuery, ReadReply, SyncPosition, SyncReply, SyncRequest, TARGET_REPLY_BYTES,
 };

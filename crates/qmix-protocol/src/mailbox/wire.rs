@@ -5,6 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::{Acknowledgement, Page};
 use crate::certificate::BatchCertificate;
 use crate::ids::{BatchNumber, BucketIndex};
+use crate::open_set::Rank;
 
 /// A store adds no further page to a reply whose entries have this size.
 pub const TARGET_REPLY_BYTES: usize = 2 << 20;
@@ -42,6 +43,14 @@ pub enum ReadReply {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CertificateQuery {
     pub after: BatchNumber,
+    pub wait_ms: u32,
+}
+
+/// Asks for the member's open set if its rank is above `rank`, and waits up to `wait_ms` for such a set.
+/// The reply is an `Option<OpenSetCertificate>`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OpenSetQuery {
+    pub rank: Rank,
     pub wait_ms: u32,
 }
 

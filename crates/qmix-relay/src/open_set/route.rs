@@ -1,4 +1,8 @@
-//! The route through which an entry member reports to the members of other groups.
+//! The routes through which an entry member reports to the members of other groups, and an exit member
+//! serves the open set to newsrooms.
+
+use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::body::Bytes;
@@ -7,7 +11,8 @@ use axum::http::StatusCode;
 use axum::routing::post;
 use qmix_protocol::CascadeId;
 use qmix_protocol::context::encode;
-use qmix_protocol::open_set::ReportRequest;
+use qmix_protocol::mailbox::{MAX_WAIT_MS, OpenSetQuery};
+use qmix_protocol::open_set::{CertifiedOpenSet, ReportRequest};
 use tokio::time::timeout;
 
 use crate::handle::RelayHandle;
@@ -21,6 +26,7 @@ pub(super) fn format_path(cascade: impl std::fmt::Display) -> String {
 pub fn build_router() -> Router<RelayHandle> {
     Router::new()
         .route(&format_path("{cascade}"), post(answer_request))
+        .route("/v1/cascades/{cascade}/buckets/open-set", post(serve_open_set))
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
 }
 
@@ -42,4 +48,24 @@ async fn answer_request(
     timeout(request.get_hold_time(), update).await.ok();
     let report = sources.borrow().as_ref().map(|source| source.build_report(&request));
     report.as_ref().map(encode).ok_or_else(build_error)
+}
+
+async fn serve_open_set(
+    State(relay): State<RelayHandle>,
+    Path(cascade): Path<CascadeId>,
+    body: Bytes,
+) -> Result<Vec<u8>, (StatusCode, String)> {
+    let query: OpenSetQuery = borsh::from_slice(&body)
+        .map_err(|error| (StatusCode::BAD_REQUEST, format!("the body does not decode: {error}")))?;
+    let mut sets =
+        (relay.get_member(cascade).map(|member| member.watch_open_set())).ok_or_else(|| {
+            (StatusCode::NOT_FOUND, format!("this relay is no member of cascade {cascade}"))
+        })?;
+    let is_newer = |set: &Arc<CertifiedOpenSet>| {
+        set.get_rank() > query.rank && set.get_certificate().is_some()
+    };
+    let wait = Duration::from_millis(query.wait_ms.min(MAX_WAIT_MS).into());
+    drop(timeout(wait, sets.wait_for(|set| set.as_ref().is_some_and(is_newer))).await);
+    let set = sets.borrow().clone().filter(is_newer);
+    Ok(encode(&set.as_ref().and_then(|set| set.get_certificate())))
 }

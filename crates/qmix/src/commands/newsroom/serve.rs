@@ -74,7 +74,8 @@ pub struct PageState {
 
 impl Arguments {
     pub async fn run(self, unlocker: &mut Unlocker) -> Result<()> {
-        let mailbox = self.mailbox.open_mailbox(unlocker).await?;
+        let mut mailbox = self.mailbox.open_mailbox(unlocker).await?;
+        mailbox.inbox.open_read_connection()?;
         let address_path = self.mailbox.store.with_added_extension("page.toml");
         let server =
             PageServer::bind(&self.page, &address_path, mailbox.config.authorities.network).await?;
@@ -92,6 +93,7 @@ impl Arguments {
         let (inbox, filter) =
             (state.mailbox.inbox.clone(), TipFilter { text: "a".into(), is_unread_only: false });
         std::thread::spawn(move || {
+            inbox.get_reader().count_tips().ok();
             inbox.find_tips(&filter).ok();
             // A search misses a tip in which damage has changed the searched word.
             if let Err(error @ NewsroomError::DamagedTip { .. }) = inbox.verify_tips() {
@@ -263,6 +265,7 @@ async fn get_status(State(state): State<Arc<PageState>>) -> ApiResult<Json<Value
     let progress = monitor.as_ref().map(RingMonitor::get_progress).unwrap_or_default();
     let is_reachable = progress.is_reachable();
     let read_inbox = move |inbox: Inbox| {
+        let inbox = inbox.get_reader();
         let versions = (inbox.get_revision()?, inbox.get_last_sequence()?);
         Ok((
             versions,

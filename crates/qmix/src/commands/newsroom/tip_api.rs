@@ -12,7 +12,8 @@ use axum::routing::get;
 use axum::{Json, Router};
 use futures_util::stream;
 use qmix_newsroom::{
-    Inbox, NewsroomError, SearchQuery, StoredTip, ThreadPosition, TipFilter, transcode_body,
+    Inbox, ListWindow, NewsroomError, SearchQuery, StoredTip, ThreadPosition, TipFilter, TipList,
+    transcode_body,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -80,15 +81,17 @@ impl FromRequestParts<Arc<PageState>> for Selection {
 impl Selection {
     /// Returns the selected sequences, newest first.
     fn find_tips(&self, inbox: &Inbox) -> Result<Vec<u64>, NewsroomError> {
-        let mut matches = self.find_matches(inbox)?;
-        matches.drain(..count_matches_from(&matches, self.before));
-        Ok(matches)
+        let window = ListWindow { before: self.before, limit: usize::MAX, shown_end: None };
+        Ok(TipList::from_matches(&self.find_matches(inbox)?, window).sequences)
+    }
+
+    fn get_filter(&self) -> TipFilter {
+        TipFilter { text: self.text.clone(), is_unread_only: self.is_unread_only }
     }
 
     /// Like [`Self::find_tips`], but ignores `before`.
     fn find_matches(&self, inbox: &Inbox) -> Result<Vec<u64>, NewsroomError> {
-        let filter = TipFilter { text: self.text.clone(), is_unread_only: self.is_unread_only };
-        let mut matches = inbox.find_tips(&filter)?;
+        let mut matches = inbox.find_tips(&self.get_filter())?;
         if let Some(SequenceList(sequences)) = &self.sequences {
             retain_listed(&mut matches, sequences);
         }
@@ -97,10 +100,6 @@ impl Selection {
         }
         Ok(matches)
     }
-}
-
-fn count_matches_from(descending_matches: &[u64], start: Option<u64>) -> usize {
-    descending_matches.partition_point(|&item| item >= start.unwrap_or(u64::MAX))
 }
 
 /// Keeps those of the descending `matches` that are among the ascending `sequences`.
@@ -125,15 +124,18 @@ async fn list_tips(
     Query(Limit { limit, shown_end }): Query<Limit>,
 ) -> ApiResult<impl IntoResponse> {
     let search = move |inbox: Inbox| {
-        let matches = selection.find_matches(&inbox)?;
-        let newer_count = count_matches_from(&matches, selection.before);
+        let (inbox, window) =
+            (inbox.get_reader(), ListWindow { before: selection.before, limit, shown_end });
+        let list = match selection.sequences.is_some() || selection.is_conversation_only {
+            true => TipList::from_matches(&selection.find_matches(&inbox)?, window),
+            false => inbox.list_matches(&selection.get_filter(), window)?,
+        };
         let counts = [
-            ("x-match-count", matches.len()),
-            ("x-newer-count", newer_count),
-            ("x-unshown-count", count_matches_from(&matches, shown_end)),
+            ("x-match-count", list.match_count),
+            ("x-newer-count", list.newer_count),
+            ("x-unshown-count", list.unshown_count),
         ];
-        let sequences = &matches[newer_count..matches.len().min(newer_count.saturating_add(limit))];
-        Ok((counts, Json(describe_tips(&inbox, sequences, &selection.text)?)))
+        Ok((counts, Json(describe_tips(&inbox, &list.sequences, &selection.text)?)))
     };
     state.use_inbox(search).await
 }
@@ -151,7 +153,7 @@ async fn get_tip(
     Path(Number(sequence)): Path<Number>,
     Query(Selection { text, .. }): Query<Selection>,
 ) -> ApiResult<Json<Option<Value>>> {
-    let describe = move |inbox| describe_tips(&inbox, &[sequence], &text);
+    let describe = move |inbox: Inbox| describe_tips(&inbox.get_reader(), &[sequence], &text);
     Ok(Json(state.use_inbox(describe).await?.pop()))
 }
 
