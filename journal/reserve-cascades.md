@@ -1,0 +1,54 @@
+# Opening and closing cascades without the authority
+
+## Problem
+
+A spare cascade needed two key holders and 30 to 39 s, and breaking news arrives in 20 s. So all cascades for the peak stayed
+open, at 11 TB a month for each relay and with a quiet day's senders divided among them.
+
+## Who decides
+
+| Option | Outcome |
+|---|---|
+| The entry group's ledger decides the set | Rejected on paper. It decides every 3.5 s at best, each decision costs a batch of cover, and a takeover needs a second protocol. |
+| One deciding group with terms, and consensus between groups on a takeover | Rejected on paper. The timeout, the election and the activation do not fit in 10 s, and two groups cannot outvote each other. |
+| Five BLS shares on one proposed set | Rejected on paper. Members see different loads, and cheaters in a half-dead cascade can keep five honest views apart for ever. Converging needs a leader or two echo rounds. |
+| Five or more individual votes, combined by a deterministic function; two groups vote at all times | Chosen. One hop, no leader, no takeover. |
+
+The last option gives up uniqueness. Privacy needs only that a cascade accepts while most sources draw it. A stale superset meets a
+refusal, and a stale subset leads to a full cascade. So sets are merely ordered, and the invariant has its own rule: a cascade accepts
+only while most groups hold a set with it. A review on paper added that rule. Without it, an observer that delays the set by 1 s
+leaves 6% of the members informed at the activation. With it, all are informed at the first offer.
+
+A closing cascade stays in the set until its epoch has ended. Removing it first would repeat the thin last batches of
+`directory-views.md`.
+
+Reports are pulled over TLS instead of signed and pushed. That makes them fresh without nonces or clocks, and an outsider's request
+costs a copy. Their load is rounded to 2% of the rate, since anyone can read it.
+
+The directory keeps its format: a reserve cascade is a standby one with a named value, so clients of 0.4 go on reading it.
+
+## What the simulation found
+
+Each item failed in `qmix-protocol/tests/open_set`. The last two failed only with 48 cascades.
+
+| Failure | Cause | Change |
+|---|---|---|
+| 5,000 steady pages reopened a cascade after each shortening of the interval | Extrapolating over 6 s from a slope over 2 s triples the noise, and cheaters pick the highest honest vote. | Only a rise of over 25% in 2 s counts, and none for 10 s after a shortening. |
+| A cascade left the set without closing when the directory changed | The initial set follows from the directory. | It is renewed at once. |
+| In an even partition the set changed every 0.2 s | Half of the groups sufficed, and cheaters carried certificates across, so each side replaced the other's cascades. | A strict majority, except with up to four cascades, where two may be down. |
+| At 400 tips/s, the interval stayed at 2 s after a peak | All load counted as cover, which the default interval would multiply by 3.2. | The loads at two intervals give the rate of tips. The default returns after about 7 minutes. |
+
+Returning to the default whenever the worst case merely fits the capacity was rejected on paper: 590 to 1,170 steady pages would then
+open cascades every five minutes.
+
+One case is unchanged. If 200 pages open within 1 s while the tips rise from 0 to 400 a second in 5 s, the forecast opens a third
+cascade, and the interval lengthens. The load is then 38% of two cascades. The scenario for 200 pages opens them over 10 s, after the tips.
+
+The forecast overshoots. In the first run, a rise to 20,000 tips/s had all 48 cascades in the set after 8 s, at 8,000 tips/s. Refusals
+count for at most one nominal rate per cascade, which only bounds the growth in one round.
+
+## Idle cost
+
+On a development network, the two batches that end an epoch cost a closed cascade's entry member 32 MB of QUIC datagrams, or 0.42 Mbit/s at
+epochs of 10 minutes. Heartbeats take 15 to 23 kbit/s, and the bodies of its reports 15 kbit/s. With headers that is about the limit of
+0.5 Mbit/s, so closed cascades have epochs of 30 minutes. A reseed then takes up to three days.
