@@ -46,6 +46,9 @@ pub trait Backend: Send + Sync + 'static {
     /// See [`qmix_source_core::SchedulerCore::accept_tracing_risk`].
     fn accept_tracing_risk(&self, id: TipId) -> bool;
 
+    /// See [`qmix_source_core::SchedulerCore::send_tip_now`].
+    fn send_tip_now(&self, id: TipId) -> bool;
+
     /// Returns a result of [`SourceCore::start_reply_feed`], whose task is running.
     fn get_reply_feed(&self) -> &ReplyFeed;
 

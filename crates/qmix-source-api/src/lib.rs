@@ -90,6 +90,7 @@ pub fn build_router<B: Backend>(get_state: StateGetter<B>) -> Router {
         .route("/api/tips", get(get_status).post(enqueue_tip))
         .route("/api/tips/{id}", delete(cancel_tip).post(confirm_tip))
         .route("/api/tips/{id}/risk", post(accept_tracing_risk))
+        .route("/api/tips/{id}/now", post(send_tip_now))
         .route("/api/passphrases", post(generate_passphrase))
         .route("/api/passphrases/{entry_name}", delete(forget_passphrase).put(restore_passphrase))
         .route("/api/replies", post(replies::find_replies))
@@ -257,6 +258,13 @@ async fn accept_tracing_risk(
     Path(id): Path<TipId>,
 ) -> ApiResult<StatusCode> {
     report_change(state.backend.accept_tracing_risk(id))
+}
+
+async fn send_tip_now(
+    Loaded(state): Loaded<impl Backend>,
+    Path(id): Path<TipId>,
+) -> ApiResult<StatusCode> {
+    report_change(state.backend.send_tip_now(id))
 }
 
 fn report_change(is_changed: bool) -> ApiResult<StatusCode> {

@@ -4,7 +4,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use qmix_protocol::directory::{CascadeState, Parameters};
+use qmix_protocol::directory::Parameters;
 use qmix_protocol::signed_status::OpenSetSummary;
 use qmix_protocol::{CascadeId, Time};
 
@@ -44,14 +44,6 @@ impl SourceCore {
         if known.as_ref().is_none_or(|known| known.time <= confirmed.time) {
             *known = Some(confirmed);
         }
-    }
-
-    /// Returns whether the network may still open a cascade.
-    pub(crate) fn has_closed_reserve(&self) -> bool {
-        let (directory, open_set) = (self.get_directory(), self.get_open_set());
-        let is_open = |id| open_set.as_ref().is_some_and(|set| set.cascades.contains(&id));
-        (directory.cascades.iter())
-            .any(|item| item.state == CascadeState::Reserve && !is_open(item.id))
     }
 }
 

@@ -27,9 +27,17 @@ pub(crate) const MAX_RETRIED_CASCADE_COUNT: usize = 2;
 /// A source turns to stamps after this many overloaded cascades. The first takes f+1 connections,
 /// which proves that the network is short of capacity, and each other one takes one.
 const MAX_OVERLOADED_CASCADE_COUNT: usize = 3;
-/// While reserve cascades can open, a source repeats its search this often before it turns to stamps.
-/// The delays add up to about 20 s.
-const MAX_OPENING_RETRY_COUNT: usize = 6;
+/// After a search that found only overloaded cascades, a source searches this often again before it
+/// turns to stamps, since a posted packet cannot move to another cascade. The delays add up to about 20 s.
+const MAX_OVERLOAD_RETRY_COUNT: usize = 6;
+
+/// How one search treats overloaded cascades.
+#[derive(Clone, Copy)]
+struct OverloadRules {
+    /// The first overloaded cascade was found in an earlier search.
+    is_retry: bool,
+    may_use_stamps: bool,
+}
 
 impl Session {
     /// Returns a cascade that accepts packets, with a directory that is at least as new as its
@@ -40,7 +48,7 @@ impl Session {
         evidence: EpochEvidence,
     ) -> Result<(Arc<DirectoryView>, Admission), RefusalError> {
         let (mut retry_count, start_time) = (0, self.io.get_time());
-        let mut opening_retry_count = 0;
+        let mut overload_retry_count = 0;
         self.update_view().await;
         loop {
             self.pad_update(start_time).await;
@@ -53,19 +61,14 @@ impl Session {
                 }
             }
             let is_view_current = || self.network.get_version() == view.directory.version;
-            // A posted packet cannot move to a cascade that opens. A page has its next slot instead.
-            let waits_for_opening = !self.tracks_congestion
-                && opening_retry_count < MAX_OPENING_RETRY_COUNT
-                && self.has_closed_reserve();
-            let mut result = self
-                .find_accepting_cascade(
-                    &view,
-                    active_ids,
-                    preferred_id,
-                    evidence,
-                    !waits_for_opening,
-                )
-                .await;
+            // A page has its next slot instead.
+            let may_retry = !self.tracks_congestion
+                && overload_retry_count < MAX_OVERLOAD_RETRY_COUNT
+                && view.partition_cascades().0.len() > 1;
+            let rules =
+                OverloadRules { is_retry: overload_retry_count > 0, may_use_stamps: !may_retry };
+            let mut result =
+                self.find_accepting_cascade(&view, active_ids, preferred_id, evidence, rules).await;
             match result {
                 Ok(_) => {}
                 Err(RefusalError::Refusing { cascade, reason: RefusalReason::Inactive }) => {
@@ -86,11 +89,9 @@ impl Session {
                     join(refresh, self.search_newer_directory()).await;
                 }
                 Err(RefusalError::Refusing { reason: RefusalReason::Overloaded, .. }) => {
-                    if waits_for_opening {
-                        if self.has_closed_reserve() {
-                            self.wait_for_retry(opening_retry_count + 1).await;
-                        }
-                        opening_retry_count += 1;
+                    if may_retry {
+                        overload_retry_count += 1;
+                        self.wait_for_retry(overload_retry_count).await;
                         continue;
                     }
                 }
@@ -117,9 +118,10 @@ impl Session {
         mut ids: Vec<CascadeId>,
         preferred_id: Option<CascadeId>,
         evidence: EpochEvidence,
-        may_use_stamps: bool,
+        OverloadRules { is_retry, may_use_stamps }: OverloadRules,
     ) -> Result<Admission, RefusalError> {
-        let (mut result, mut overloaded_count) = (Err(RefusalError::NoActiveCascade), 0);
+        let (mut result, mut overloaded_count) =
+            (Err(RefusalError::NoActiveCascade), usize::from(is_retry));
         let mut first_overloaded = None;
         ids.extend(view.iter_draining_ids());
         let mut draw = CascadeDraw::new(self, ids);

@@ -57,6 +57,10 @@ impl Backend for ProgramBackend {
         self.scheduler.accept_tracing_risk(id)
     }
 
+    fn send_tip_now(&self, id: TipId) -> bool {
+        self.scheduler.send_tip_now(id)
+    }
+
     fn get_reply_feed(&self) -> &ReplyFeed {
         &self.reply_feed
     }

@@ -63,6 +63,10 @@ impl Backend for BrowserBackend {
         self.scheduler.update_core(|core, _| core.accept_tracing_risk(id))
     }
 
+    fn send_tip_now(&self, id: TipId) -> bool {
+        self.scheduler.update_core(|core, now| core.send_tip_now(now, id))
+    }
+
     fn get_reply_feed(&self) -> &ReplyFeed {
         &self.reply_feed
     }

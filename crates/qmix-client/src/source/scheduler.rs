@@ -233,6 +233,11 @@ impl Scheduler {
         self.update_core(|core| core.accept_tracing_risk(id))
     }
 
+    /// See [`SchedulerCore::send_tip_now`].
+    pub fn send_tip_now(&self, id: TipId) -> bool {
+        self.update_core(|core| core.send_tip_now(self.source.driver.get_time(), id))
+    }
+
     pub fn get_status(&self) -> SchedulerStatus {
         self.lock_core().get_status(self.source.driver.get_time())
     }

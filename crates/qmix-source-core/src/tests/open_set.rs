@@ -93,10 +93,8 @@ fn overloaded_cascade_is_left_at_once() {
 
 #[test]
 fn source_waits_for_a_reserve_cascade_before_it_turns_to_stamps() {
-    for (cascade_count, has_opening, expected_seconds) in
-        [(2, false, 0..2), (3, true, 5..10), (3, false, 16..32)]
-    {
-        let mut driver: ChoiceDriver = Driver::with_reserves(0, cascade_count, &[0, 1]);
+    for (has_opening, expected_seconds) in [(true, 5..12), (false, 16..32)] {
+        let mut driver: ChoiceDriver = Driver::with_reserves(0, 3, &[0, 1]);
         choose_cascade(&mut driver);
         let overload_first_cascades = |driver: &mut ChoiceDriver| {
             driver

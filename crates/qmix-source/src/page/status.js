@@ -14,12 +14,12 @@ const COVER_ON_TEXT =
   `${PROGRAM_CAPITALIZED} sends packets at regular intervals, and a tip replaces one of them. Someone who watches ` +
   "your connection can see that you run it, but not whether you sent a tip or read an answer. Leave it running before and after.";
 const COVER_OFF_TEXT = "Cover is off. Someone who watches your connection can see when you send a tip.";
-const OPERATOR_OUTLOOK = "Only the operator can change that, so waiting is unlikely to help.";
+const OPERATOR_OUTLOOK = "That can last for hours, or until the operator changes it.";
 /** For each risk: its cause, and whether a tip that is held back can expect it to end. */
 export const TRACING_RISKS = {
   overload: { cause: "the network is overloaded and everyone sends less often", outlook: "It leaves by itself when the overload is over." },
   several_cascades: { cause: "the network spreads its users over several sets of relays", outlook: OPERATOR_OUTLOOK },
-  long_interval: { cause: "the network’s operator has everyone send less often", outlook: OPERATOR_OUTLOOK },
+  long_interval: { cause: "the network has everyone send less often", outlook: OPERATOR_OUTLOOK },
   slow_link: { cause: `your connection is too slow for ${PROGRAM}’s packets`, outlook: "It leaves by itself only on a faster connection." },
 };
 

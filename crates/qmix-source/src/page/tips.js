@@ -14,6 +14,11 @@ const TIP_STATES = {
     label: "Waiting", style: "warning", discard: "Discard",
     explain: (tip) => `Not sent yet. It leaves ${describeWait(tip)}.`,
   },
+  queued_long: {
+    label: "Waiting", style: "warning", discard: "Discard", confirm: "Send it now", confirmPath: "/now",
+    explain: (tip) => `Not sent yet. It leaves ${describeWait(tip)}, in place of a cover packet. ` +
+      "If you send it now, someone who watches your connection can see that you sent a tip, and when.",
+  },
   pending: {
     label: "Pending", style: "warning",
     explain: () => "On its way, but not confirmed yet. That takes seconds, or minutes on a busy network. " +
@@ -82,9 +87,14 @@ const TIP_STATES = {
   },
 };
 
+const MAX_SHORT_WAIT_SECONDS = 10;
+
 const tipElements = new Map();
 const isWaiting = ({ state }) => state === "queued" || state === "refused";
 const isActive = (tip) => isWaiting(tip) || tip.state === "pending";
+/** A queued tip of one part can skip a wait of more than `MAX_SHORT_WAIT_SECONDS` for its slot. */
+const selectTipState = ({ state, queue_index, progress }) => TIP_STATES[state === "queued" && queue_index !== null && progress[1] === 1 &&
+  latestStatus.next_slot_seconds > MAX_SHORT_WAIT_SECONDS ? "queued_long" : state];
 const countUnsavedParts = ({ progress: [partIndex, partCount] }) => partCount - partIndex;
 
 export const listActiveTips = () => latestStatus?.tips.filter(isActive) ?? [];
@@ -101,7 +111,7 @@ function describeSlotTime(slotIndex) {
   if (next_tip_seconds === null) return "within a minute";
   const seconds = next_tip_seconds + slotIndex * tip_interval_seconds;
   // The list is a live region, so its text changes rarely.
-  if (seconds <= 10) return "in a few seconds";
+  if (seconds <= MAX_SHORT_WAIT_SECONDS) return "in a few seconds";
   return seconds <= 45 ? "in about half a minute" : `in ${formatDuration(seconds)}`;
 }
 
@@ -121,7 +131,7 @@ function describeLostPassphrase(tip) {
 
 function describeTip(tip) {
   const [partIndex, partCount] = tip.progress;
-  const explanation = TIP_STATES[tip.state].explain(tip);
+  const explanation = selectTipState(tip).explain(tip);
   if (partCount === 1 || ["saved", "partly_sent", "ended", "elsewhere"].includes(tip.state)) return explanation;
   // The active tips take the slots in rotation.
   const [activeTips, unsavedCount] = [listActiveTips(), countUnsavedParts(tip)];
@@ -186,7 +196,7 @@ function renderTip(tip) {
   const element = tipElements.get(tip.entry_name);
   const name = `${tip.kind === "tip" ? "Tip" : "Tip or cover"} ${tip.number}`;
   setText(selectElement(element, "strong"), tip.mailbox ? `${name}, to ${tip.mailbox}` : `${name}, from an earlier run`);
-  const { label, style, discard, confirm, confirmPath } = TIP_STATES[tip.state];
+  const { label, style, discard, confirm, confirmPath } = selectTipState(tip);
   const badge = selectElement(element, ".badge");
   setText(badge, label);
   badge.className = `badge ${style}`;
