@@ -20,6 +20,6 @@ def test_long_tip_is_held_until_the_source_chooses_to_send_it(
         page.get_by_role("button", name="Send tip").click()
         expect(page.locator("#tips .badge")).to_have_text("Held back")
         expect(page.locator("#tips")).to_contain_text("Part 1 of 2: Not sent, because")
-        expect(page.locator("#tips")).to_contain_text("waiting is unlikely to help")
+        expect(page.locator("#tips")).to_contain_text("That can last for hours")
         page.get_by_role("button", name="Send it anyway").click()
         expect(page.locator("#tips .badge")).to_have_text("Saved")

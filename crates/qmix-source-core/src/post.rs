@@ -145,7 +145,6 @@ struct PostSchedule<'a> {
     committee: &'a Committee,
     /// At first the connected members, then the others in random order with the suspects last.
     queue: VecDeque<MemberIndex>,
-    suspect_count: usize,
     attempt_count: usize,
     failure_count: usize,
     closed_count: usize,
@@ -153,7 +152,7 @@ struct PostSchedule<'a> {
     needs_stamps: bool,
     needs_inclusion_query: bool,
     attempt_time: Time,
-    /// The time at which f+1 members have the packet or are suspects.
+    /// The time at which f+1 members have the packet. Suspects do not count, since honest ones may be busy.
     budget_time: Time,
     stamp_end_time: Time,
 }
@@ -182,7 +181,6 @@ impl<'a> PostSchedule<'a> {
             source,
             committee,
             queue: members.into(),
-            suspect_count: route.suspects.len(),
             attempt_count: 0,
             failure_count: 0,
             closed_count: 0,
@@ -209,7 +207,7 @@ impl<'a> PostSchedule<'a> {
             self.stamp_end_time = now + timing.stamp_duration;
             self.attempt_time = self.stamp_end_time + timing.post_hedge_delay;
         } else {
-            self.attempt_time = if self.attempt_count + self.suspect_count <= fault_count {
+            self.attempt_time = if self.attempt_count <= fault_count {
                 self.budget_time.min(now + timing.post_hedge_delay)
             } else if pending_count >= fault_count {
                 // With this one, one of the pending posts is at an honest member, so the group is slow.

@@ -293,7 +293,7 @@ impl Session {
                 };
             let (admission_time, version) = (self.io.get_time(), view.directory.version);
             let entry_identities = view.list_entry_identities(epoch.cascade);
-            route.is_replacement = evidence == EpochEvidence::Votes;
+            route.is_replacement = evidence == EpochEvidence::FastVotes;
             // Only a replacement uses these connections. The time that a hedge takes to connect lets a
             // late receipt cancel it, which avoids many duplicates. See `journal/epoch-change.md`.
             if !route.is_replacement || route.needs_stamps {
@@ -338,7 +338,7 @@ impl Session {
             if !matches!(settlement, Settlement::Excluded) {
                 return Err(error);
             }
-            (evidence, has_posted_cover) = (EpochEvidence::Votes, true);
+            (evidence, has_posted_cover) = (EpochEvidence::FastVotes, true);
         }
     }
 
@@ -353,8 +353,8 @@ impl Session {
         }
     }
 
-    /// Retries until a cascade takes a packet for a later epoch than that of `excluded`. The epoch
-    /// needs f+1 votes, so one gateway cannot name a closed epoch twice.
+    /// Retries until a cascade takes a packet for a later epoch than that of `excluded`. It is
+    /// posted on the f+1 connections of its votes.
     async fn replace_packet(
         &self,
         excluded: &Packet,
@@ -363,7 +363,7 @@ impl Session {
     ) -> Result<(Packet, Route, Time), SendError> {
         let mut retry_count = 0;
         loop {
-            match self.prepare_packet(submission, EpochEvidence::Votes).await {
+            match self.prepare_packet(submission, EpochEvidence::FastVotes).await {
                 Ok((new, ..)) if new.cascade == excluded.cascade && new.epoch <= excluded.epoch => {
                 }
                 Err(SendError::Refused(error)) if !error.depends_on_recipient() => {

@@ -73,6 +73,7 @@ impl<'a> HealthCheck<'a> {
         let first_count = match evidence {
             EpochEvidence::SignedStatus => 1,
             EpochEvidence::Votes => cascade.entry_committee().fault_count() + 1,
+            EpochEvidence::FastVotes => cascade.entry_committee().quorum_size(),
         };
         let has_reserve = source.get_directory().has_reserve_cascade();
         let has_nonces = evidence == EpochEvidence::SignedStatus
@@ -109,7 +110,7 @@ impl<'a> HealthCheck<'a> {
         if now >= self.get_deadline() {
             return self.fail_check();
         }
-        // A member that was asked later may be honest, and each suspect cancels a hedged post.
+        // A member that was asked later has had less time.
         self.overdue = self.awaited;
         self.suspects = self.suspects.union(self.awaited.intersection(self.first_members));
         // f+1 members include an honest one. Asking more would only add to an overload.

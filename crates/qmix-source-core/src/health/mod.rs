@@ -32,6 +32,8 @@ pub enum EpochEvidence {
     SignedStatus,
     /// The source connects to f+1 members.
     Votes,
+    /// Like `Votes`, but it asks 2f+1 at once, so that no member can delay the result.
+    FastVotes,
 }
 
 /// How a health check treats an overloaded cascade.
