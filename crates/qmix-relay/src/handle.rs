@@ -11,7 +11,7 @@ use qmix_protocol::api::{
 use qmix_protocol::context::MemberConfig;
 use qmix_protocol::directory::{Directory, RelayDescriptor};
 use qmix_protocol::open_set::{CertifiedOpenSet, ReportSource};
-use qmix_protocol::{CascadeId, GroupIndex, MemberIndex, MemberSet};
+use qmix_protocol::{CascadeId, MemberIndex, MemberSet};
 use tokio::sync::{oneshot, watch};
 
 use crate::buckets::BucketStore;
@@ -96,7 +96,7 @@ impl MemberHandle {
     /// before the member misses its heartbeats.
     pub(crate) fn has_too_few_links(&self) -> bool {
         let committee = &self.config.signer.committee;
-        list_disconnected_members(&self.transport, committee.group).len() > committee.fault_count()
+        self.transport.list_disconnected_members(committee.group).len() > committee.fault_count()
     }
 
     /// Iterates over the other members of this group.
@@ -126,10 +126,4 @@ impl MemberHandle {
             false => refuse(RefusalReason::Overloaded),
         }
     }
-}
-
-/// Returns the members of `group` to which `transport` has no connection.
-pub(crate) fn list_disconnected_members(transport: &Transport, group: GroupIndex) -> MemberSet {
-    let peers = transport.list_failures().into_iter().map(|failure| failure.peer);
-    peers.filter(|peer| peer.group == group).map(|peer| peer.member).collect()
 }

@@ -60,12 +60,16 @@ pub(crate) struct CascadeDraw<'a> {
 }
 
 impl<'a> CascadeDraw<'a> {
-    /// The cascades of an earlier open set precede the other `ids`.
-    pub fn new(session: &'a Session, mut ids: Vec<CascadeId>) -> Self {
+    /// The cascades of an earlier open set precede the other `ids`. With `is_overloaded` they follow
+    /// those, since an overloaded gateway does not say which cascades have opened.
+    pub fn new(session: &'a Session, mut ids: Vec<CascadeId>, is_overloaded: bool) -> Self {
         session.shuffle(&mut ids);
         let mut candidates = BTreeSet::from_iter(ids.iter().copied());
         if let Some(set) = session.get_open_set() {
-            candidates.retain(|id| set.cascades.contains(id));
+            let is_preferred = |id: &CascadeId| set.cascades.contains(id) != is_overloaded;
+            if ids.iter().any(is_preferred) {
+                candidates.retain(is_preferred);
+            }
             ids.sort_by_key(|id| !candidates.contains(id));
         }
         let (start_time, refusing_ids) = (session.io.get_time(), BTreeSet::new());

@@ -30,8 +30,6 @@ const MAX_OVERLOADED_CASCADE_COUNT: usize = 3;
 /// After a search that found only overloaded cascades, a source searches this often again before it
 /// turns to stamps, since a posted packet cannot move to another cascade. The delays add up to about 20 s.
 const MAX_OVERLOAD_RETRY_COUNT: usize = 6;
-/// With one cascade, a retry only outlasts a burst in three of its lanes.
-const SINGLE_CASCADE_RETRY_COUNT: usize = 1;
 
 /// How one search treats overloaded cascades.
 #[derive(Clone, Copy)]
@@ -64,11 +62,9 @@ impl Session {
             }
             let is_view_current = || self.network.get_version() == view.directory.version;
             // A page has its next slot instead.
-            let max_count = match view.partition_cascades().0.len() {
-                1 => SINGLE_CASCADE_RETRY_COUNT,
-                _ => MAX_OVERLOAD_RETRY_COUNT,
-            };
-            let may_retry = !self.tracks_congestion && overload_retry_count < max_count;
+            let may_retry = !self.tracks_congestion
+                && overload_retry_count < MAX_OVERLOAD_RETRY_COUNT
+                && view.partition_cascades().0.len() > 1;
             let rules =
                 OverloadRules { is_retry: overload_retry_count > 0, may_use_stamps: !may_retry };
             let mut result =
@@ -128,7 +124,7 @@ impl Session {
             (Err(RefusalError::NoActiveCascade), usize::from(is_retry));
         let mut first_overloaded = None;
         ids.extend(view.iter_draining_ids());
-        let mut draw = CascadeDraw::new(self, ids);
+        let mut draw = CascadeDraw::new(self, ids, is_retry);
         // An open set lists the draining cascades that still take packets.
         let has_reserve = view.directory.has_reserve_cascade();
         let is_active = |id: &CascadeId| has_reserve || view.directory.is_cascade_active(*id);

@@ -26,12 +26,13 @@ pub struct Timing {
 }
 
 impl Timing {
-    /// For round trips of up to 600 ms: a health answer takes two, and a receipt up to 2.5 s more.
+    /// For round trips of up to 600 ms: a health answer takes three, and a receipt up to 2.5 s more. A hedge
+    /// posts two round trips after `hedge_budget`. See `journal/hedging.md`.
     pub const DIRECT: Self = Self {
         health_hedge_delay: Duration::from_millis(1500),
         health_timeout: Duration::from_millis(7500),
         post_hedge_delay: Duration::from_secs(4),
-        hedge_budget: Duration::from_millis(3700),
+        hedge_budget: Duration::from_millis(3200),
         request_timeout: Duration::from_secs(20),
         min_retry_delay: Duration::from_millis(400),
         max_retry_delay: Duration::from_secs(5),

@@ -160,7 +160,6 @@ async fn member_that_was_asked_late_does_not_count_as_faulty() {
         ..UNHEDGED
     };
     let source = network.open_source().await.with_timing(timing);
-    // With f suspects, the hedge would wait for the whole `post_hedge_delay`.
     tokio::select! {
         () = network.wait_until(|state| state.connection_count > 3) => {}
         result = source.send(create_tip(), timing.post_hedge_delay) => drop(result.unwrap()),

@@ -22,7 +22,6 @@ use repair_errors::RepairErrors;
 use writes::{Target, WriteQueue};
 
 use crate::buckets::BucketStore;
-use crate::handle::list_disconnected_members;
 use crate::input_queue::{InputQueue, RETRY_AFTER_MS};
 use crate::runtime::scope::Scope;
 use crate::services::Services;
@@ -311,7 +310,7 @@ impl Driver {
             self.inputs.push_local(Input::DiskStalled(self.is_disk_stalled));
         }
         let mut status = self.member.get_status(self.get_time());
-        let members = list_disconnected_members(&self.transport, status.group);
+        let members = self.transport.list_disconnected_members(status.group);
         if std::mem::replace(&mut self.disconnected_members, members) != members {
             self.inputs.push_local(Input::DisconnectedMembers(members));
         }

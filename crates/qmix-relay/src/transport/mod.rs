@@ -22,7 +22,7 @@ use qmix_protocol::context::MemberConfig;
 use qmix_protocol::directory::capacity::compute_payload_rate;
 use qmix_protocol::directory::{Cascade, RelayDescriptor};
 use qmix_protocol::link_share::LinkShare;
-use qmix_protocol::{CascadeId, GroupIndex, MemberIndex, Peer};
+use qmix_protocol::{CascadeId, GroupIndex, MemberIndex, MemberSet, Peer};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
@@ -206,6 +206,12 @@ impl Transport {
             error: link.last_error.lock().clone().unwrap_or_default(),
         };
         links.map(describe).collect()
+    }
+
+    /// Returns the members of `group` to which there is no connection.
+    pub fn list_disconnected_members(&self, group: GroupIndex) -> MemberSet {
+        let peers = self.list_failures().into_iter().map(|failure| failure.peer);
+        peers.filter(|peer| peer.group == group).map(|peer| peer.member).collect()
     }
 }
 

@@ -4,12 +4,14 @@
 use std::time::Duration;
 
 use qmix_crypto::TipId;
+use qmix_protocol::CascadeId;
 use qmix_protocol::api::Receipt;
 
 use super::driver::{Driver, Step, to_time};
 use super::group::{Behavior, FalseProof, MAILBOX};
 use crate::{
-    ContentKind, EntryUse, Event, InputError, RefusalError, Saved, SendError, Submission, Tip,
+    ContentKind, EntryUse, EpochEvidence, Event, InputError, RefusalError, Saved, SendError,
+    Submission, Tip,
 };
 
 type SendDriver = Driver<Result<Saved, SendError>>;
@@ -119,17 +121,34 @@ fn censored_packet_goes_to_two_more_members_when_the_budget_ends() {
     for seed in 0..10 {
         let mut driver = start_tip(seed, &[Behavior::Censor; 2], MAILBOX);
         driver.finish_task().unwrap();
-        assert_eq!(list_connection_times(&driver), [0, 3700, 3700]);
-        assert_eq!(driver.list_post_times(), [402, 3900, 3900]);
+        assert_eq!(list_connection_times(&driver), [0, 3200, 3200]);
+        assert_eq!(driver.list_post_times(), [402, 3400, 3400]);
         assert_eq!(driver.list_distinct_packets().len(), 1);
     }
+}
+
+#[test]
+fn member_that_has_refused_does_not_narrow_the_hedge() {
+    let faults = [Behavior::Overloaded, Behavior::Censor, Behavior::Censor];
+    let mut driver = start_tip(0, &faults, MAILBOX);
+    driver.finish_task().unwrap();
+    assert_eq!(driver.list_post_times(), [702, 3400, 3400]);
+}
+
+#[test]
+fn two_silent_members_do_not_delay_a_replacement() {
+    let mut driver = Driver::new(0, &[Behavior::Silent; 2]);
+    let rng = driver.create_rng();
+    driver.add_task(driver.source.start_health_check(rng, CascadeId(0), EpochEvidence::FastVotes));
+    driver.finish_task().unwrap();
+    assert_eq!(driver.now, to_time(202));
 }
 
 #[test]
 fn slow_group_gets_a_further_post_only_every_12_seconds() {
     let mut driver = start_tip(0, &[Behavior::Censor; 7], MAILBOX);
     assert!(driver.run_until(to_time(20_000)).is_none());
-    assert_eq!(driver.list_post_times(), [402, 3900, 3900, 15_900]);
+    assert_eq!(driver.list_post_times(), [402, 3400, 3400, 15_400]);
 }
 
 #[test]
@@ -155,7 +174,7 @@ fn false_claim_of_a_closed_epoch_delays_no_hedge() {
     let mut driver = start_tip(0, &[Behavior::FalselyExclude, Behavior::Censor], MAILBOX);
     driver.group.default_behavior = Behavior::Censor;
     assert!(driver.run_until(to_time(4000)).is_none());
-    assert_eq!(driver.list_post_times(), [402, 702, 3900]);
+    assert_eq!(driver.list_post_times(), [402, 702, 3400]);
     // Each of the 7 members gets a query at most every 400 ms.
     let query_count = driver.list_times(|step| matches!(step, Step::Query(_))).len();
     assert!((7..=7 * 9).contains(&query_count), "{query_count} queries");
