@@ -20,9 +20,9 @@ const FINDING_DURATION: Duration = Duration::from_secs(30);
 pub const MAX_PEELING_UTILIZATION: f64 = 0.5;
 /// The weight of a peeling job falls by a factor of e in this time. The result outlasts any idle time.
 const PEELING_TIME_CONSTANT: Duration = Duration::from_secs(5);
-/// Under load, a member's other work slows its peeling down by up to this factor, which the jobs of an idle
-/// member do not show.
-const IDLE_COST_FACTOR: f64 = 3.0;
+/// Under load, a member's other work slows its peeling down, which the jobs of an idle member do not show.
+/// So their time counts this many times.
+const IDLE_COST_FACTOR: f64 = 4.0;
 /// A longer time between two inputs or polls means that the process was paused.
 const MAX_STEP_DURATION: Duration = Duration::from_millis(500);
 /// A disk is slow if the fastest of this many writes takes this long.

@@ -12,17 +12,19 @@ use crate::message::heartbeat::GroupHealth;
 
 /// The longest predicted time from a packet's receipt to the exit's certificate. The rest of the 30 s is
 /// for the newsroom's download, an epoch's last batch and the prediction's error.
-const MAX_SECONDS: f64 = 26.5;
+const MAX_SECONDS: f64 = 27.5;
 /// The predicted time must fall to this value within [`HORIZON_BATCH_COUNT`] batches at the limit. So a load
 /// above the capacity is cut while the queue is still short, and a small error moves the limit only a little.
-const TARGET_SECONDS: f64 = 25.0;
-/// The same during a restriction, when a longer queue would add no throughput.
-const RESTRICTED_TARGET_SECONDS: f64 = 23.5;
+const TARGET_SECONDS: f64 = 26.0;
+/// Both are lower by this much during a restriction, and while a group is slow. The prediction then lags behind the growing queue,
+/// which adds no throughput.
+const SLOW_MARGIN_SECONDS: f64 = 3.5;
 const HORIZON_BATCH_COUNT: u32 = 6;
 /// A restriction lasts this long after the load has last reached the limit.
 const RESTRICTION_SECONDS: f64 = 20.0;
-/// The limit falls at once, and rises with this time constant.
-const RISE_SECONDS: f64 = 4.0;
+/// The time constants of the limit. Its first value applies at once.
+const FALL_SECONDS: f64 = 1.0;
+const RISE_SECONDS: f64 = 6.0;
 const UPDATE_INTERVAL_SECONDS: f64 = 0.2;
 const BISECTION_STEP_COUNT: u32 = 12;
 /// The limit rises toward this multiple of what all lanes may take, and so passes that in a finite time.
@@ -112,9 +114,13 @@ impl Controller {
             let rate = self.find_highest_rate(prediction, load);
             // With a trickle of tips, whoever delays the links could leave a source alone in its batch.
             let min_rate = self.cover_count / Parameters::BATCH_INTERVAL.as_secs_f64();
-            let is_closed = rate < min_rate / 2.0 && self.is_slowness_confirmed(load);
-            let weight = 1.0 - (-step_seconds / RISE_SECONDS).exp();
-            let rate = self.rate_limit.map_or(rate, |old| rate.min(old + weight * (rate - old)));
+            let is_closed = rate < min_rate / 2.0
+                && self.rate_limit.is_some_and(|limit| limit <= min_rate)
+                && self.is_slowness_confirmed(load);
+            let rate = self.rate_limit.map_or(rate, |limit| {
+                let seconds = if rate > limit { RISE_SECONDS } else { FALL_SECONDS };
+                rate + (limit - rate) * (-step_seconds / seconds).exp()
+            });
             let rate = if is_closed { 0.0 } else { rate.max(min_rate) };
             self.rate_limit = (rate < load.max_rate).then_some(rate);
         }
@@ -127,7 +133,8 @@ impl Controller {
         self.past_agreement_seconds.iter().all(|&seconds| seconds > max_seconds)
             || (load.groups.iter().flat_map(|group| group.slow_members))
                 .any(|members| members.len() > load.fault_count)
-            || self.pipeline.is_slowness_confirmed(self.clock, MAX_SECONDS)
+            || self.pipeline.has_slow_group(self.clock)
+            || self.pipeline.has_batch_older_than(self.clock, MAX_SECONDS)
     }
 
     fn find_highest_rate(&self, mut prediction: Prediction, load: &Load) -> f64 {
@@ -137,8 +144,10 @@ impl Controller {
         let interval_seconds = self.interval_seconds.max(agreement_seconds);
         let decision_time = self.clock + agreement_seconds;
         prediction.add_batch(0, decision_time, load.unbatched_count as f64);
-        let is_restricted = self.pipeline.conditions.is_restricted;
-        let final_seconds = if is_restricted { RESTRICTED_TARGET_SECONDS } else { TARGET_SECONDS };
+        let margin_seconds = SLOW_MARGIN_SECONDS
+            * f64::from(
+                self.pipeline.conditions.is_restricted || self.pipeline.has_slow_group(self.clock),
+            );
         let is_in_time = |rate: f64| {
             let (mut prediction, packet_count) =
                 (prediction.clone(), rate * interval_seconds + self.cover_count);
@@ -146,7 +155,8 @@ impl Controller {
                 let offset_seconds = f64::from(index) * interval_seconds;
                 let arrival_time = decision_time + offset_seconds + interval_seconds;
                 let weight = f64::from(index) / f64::from(HORIZON_BATCH_COUNT - 1);
-                let max_seconds = MAX_SECONDS + weight * (final_seconds - MAX_SECONDS);
+                let max_seconds =
+                    MAX_SECONDS + weight * (TARGET_SECONDS - MAX_SECONDS) - margin_seconds;
                 prediction.add_batch(0, arrival_time, packet_count)
                     <= self.clock + offset_seconds + max_seconds
             })

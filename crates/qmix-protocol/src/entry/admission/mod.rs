@@ -358,11 +358,12 @@ impl Admission {
             .block_rates
             .update_maximum(now, own_rate.max(high_rate), BLOCK_RATE_DURATION)
             .min(max_rate);
-        // A bucket that was filled at a high rate would close the lane for long at a low one.
+        // A bucket that was filled at a high rate would close the lane for long at a low one. In the other
+        // direction, the gateway would add a burst to each rise.
         for (lane, usage) in self.lanes.iter_mut().enumerate() {
             let index = usize::from(lane != self.own_lane.index());
             let count = self.limits.count_packets_in(1.0, checks[index]);
-            usage.burst_count *= (count / previous_counts[index]).min(1.0);
+            usage.burst_count *= (count / previous_counts[index]).min([f64::MAX, 1.0][index]);
         }
     }
 

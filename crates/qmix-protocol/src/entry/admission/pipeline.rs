@@ -26,6 +26,9 @@ const MIN_LATENCY_SECONDS: f64 = 1.5;
 const FULL_BATCH_SECONDS: f64 = 1.5;
 /// A group counts as slow for this long afterwards.
 const SLOW_SECONDS: f64 = 20.0;
+/// Before a restriction, an overdue batch is expected to end up overdue by this multiple of the time so far.
+/// During one, that would only add noise.
+const OVERDUE_FACTOR: f64 = 2.0;
 /// A batch waits for at least this many writes in sequence in each group.
 const WRITE_COUNT: f64 = 6.0;
 /// The weight of a group's latest batch in its averages.
@@ -224,21 +227,26 @@ impl Pipeline {
         })
     }
 
-    /// Returns whether a group was slow with two batches in a row, or a batch is older than `max_seconds`.
-    pub fn is_slowness_confirmed(&self, now: f64, max_seconds: f64) -> bool {
+    /// Returns whether a group was slow with two batches in a row.
+    pub fn has_slow_group(&self, now: f64) -> bool {
         self.iter_estimates(now).any(|(stage, lower_bound)| {
             stage.slow_batch_count.max(lower_bound.slow_batch_count) >= 2
-        }) || self.batches.front().is_some_and(|batch| now - batch.decision_time > max_seconds)
+        })
+    }
+
+    pub fn has_batch_older_than(&self, now: f64, seconds: f64) -> bool {
+        self.batches.front().is_some_and(|batch| now - batch.decision_time > seconds)
     }
 
     /// Returns the prediction for the undelivered batches. A group's oldest batch counts before it is
     /// finished, if it already shows a higher cost. So does what its members measure of their own
     /// processors and disks.
     pub fn predict(&self, now: f64, groups: &[GroupHealth]) -> Prediction {
+        let overdue_factor = if self.conditions.is_restricted { 1.0 } else { OVERDUE_FACTOR };
         let build_queue = |(group, (stage, lower_bound)): (usize, (Stage, Stage))| {
             let health = groups.get(group).copied().unwrap_or_default();
-            let (latency, cost) =
-                (stage.latency.max(lower_bound.latency), stage.cost.max(lower_bound.cost));
+            let latency = stage.latency.max(lower_bound.latency);
+            let cost = stage.cost + overdue_factor * (lower_bound.cost - stage.cost).max(0.0);
             // The processors' time is a part of what the batches have taken.
             let packet_count = stage.packet_count.max(lower_bound.packet_count).max(1.0);
             let processor_cost = f64::from(health.packet_nanoseconds) / 1e9;
