@@ -22,7 +22,7 @@ pub const MAX_PEELING_UTILIZATION: f64 = 0.5;
 const PEELING_TIME_CONSTANT: Duration = Duration::from_secs(5);
 /// Under load, a member's other work slows its peeling down, which the jobs of an idle member do not show.
 /// So their time counts this many times.
-const IDLE_COST_FACTOR: f64 = 4.0;
+const IDLE_COST_FACTOR: f64 = 3.0;
 /// A longer time between two inputs or polls means that the process was paused.
 const MAX_STEP_DURATION: Duration = Duration::from_millis(500);
 /// A disk is slow if the fastest of this many writes takes this long.
