@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use qmix_protocol::directory::capacity::compute_payload_rate;
 use quinn::AsyncUdpSocket;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use crate::runtime::byte_rate_limit::ByteRateLimit;
 use crate::runtime::scope::Scope;
@@ -103,11 +104,15 @@ impl Scheduler {
         self.queues.make_contiguous()[index..].rotate_left(1);
         let (cost, elapsed) =
             (byte_count * class.get_cost_factor(), self.leads[class as usize].max(0.0));
+        self.lower_leads(elapsed);
+        self.leads[class as usize] += cost as f64 / class.get_weight();
+        Some(cost)
+    }
+
+    fn lower_leads(&mut self, elapsed: f64) {
         for (lead, min_lead) in self.leads.iter_mut().zip(self.min_leads) {
             *lead = (*lead - elapsed).max(min_lead);
         }
-        self.leads[class as usize] += cost as f64 / class.get_weight();
-        Some(cost)
     }
 }
 
@@ -159,13 +164,23 @@ impl Uplink {
         self.limit.charge_bytes(byte_count);
     }
 
+    /// The classes keep the shares that they would have had if `Batch` had used the link.
+    fn record_idle_time(&self, duration: Duration) {
+        let byte_count = self.max_rate * duration.as_secs_f64();
+        self.scheduler.lock().lower_leads(byte_count / TrafficClass::Batch.get_weight());
+    }
+
     async fn run_scheduler(self: Arc<Self>) {
         loop {
             self.limit.wait_until_ready().await;
             let cost = self.scheduler.lock().release_item();
             match cost {
                 Some(byte_count) => self.charge_bytes(byte_count),
-                None => self.readiness.notified().await,
+                None => {
+                    let start_time = Instant::now();
+                    self.readiness.notified().await;
+                    self.record_idle_time(start_time.elapsed());
+                }
             }
         }
     }
@@ -200,7 +215,10 @@ mod tests {
             std::mem::take(&mut *queue.released_bytes.lock())
         };
         let max_burst_bytes = (uplink.max_rate * DOWNLOAD_BURST_DURATION.as_secs_f64()) as usize;
-        for (batch_bytes, burst_bytes) in [(80_000, 15_000), (8_000_000, max_burst_bytes)] {
+        for (batch_bytes, idle_bytes, burst_bytes) in
+            [(80_000, 0.0, 15_000), (0, 80_000.0, 15_000), (8_000_000, 0.0, max_burst_bytes)]
+        {
+            uplink.record_idle_time(Duration::from_secs_f64(idle_bytes / uplink.max_rate));
             send_bytes([Some(10), None, None], batch_bytes);
             let [batch_bytes, ..] = send_bytes([Some(10), Some(10), None], burst_bytes);
             assert!(batch_bytes <= 20, "{batch_bytes}");

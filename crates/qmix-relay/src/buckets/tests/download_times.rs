@@ -134,12 +134,12 @@ async fn measure_downloads(is_coded: bool) {
             stores.remove(&member);
             group.set_behavior(member, Behavior::Stall);
         }
-        batch_queue.is_busy.store(index >= FIRST_BUSY_INDEX, Relaxed);
         let batch = certificate.statement.position.number;
         block_in_place(|| {
             stores.values().for_each(|store| store.store_output(batch, output).unwrap())
         });
         sleep_until(publication_time).await;
+        batch_queue.is_busy.store(index >= FIRST_BUSY_INDEX, Relaxed);
         publication_times.push(Instant::now());
         for is_late in [false, true] {
             sleep(OUTPUT_DELAY * is_late.into()).await;
