@@ -3,6 +3,7 @@
 mod attacks;
 mod custody;
 mod filter;
+mod measurements;
 mod operation;
 mod recovery;
 mod retrieval;

@@ -334,3 +334,27 @@ async fn query_with_wrong_lengths_or_for_another_table_is_refused() {
         );
     }
 }
+
+/// The honest members are still building their tables, so only the cheaters list one.
+#[tokio::test(flavor = "multi_thread")]
+async fn table_that_two_exits_list_is_not_queried_but_one_of_three_is() {
+    let (group, _) = Group::start_with_table().await;
+    for (cheater_count, is_queried) in [(2, false), (3, true)] {
+        for member in ALL_MEMBERS {
+            group.set_rewriter(member, move |operation, _, response| {
+                if operation != "reply-table" {
+                    return response;
+                }
+                let mut status: TableStatus = borsh::from_slice(&response).unwrap();
+                status.tables.truncate(usize::from(member < cheater_count));
+                status.tables.iter_mut().for_each(|table| table.sections = Default::default());
+                encode(&status)
+            });
+        }
+        match group.check_texts(&SEED, 0).await {
+            Err(CheckError::NoTable(_)) => assert!(!is_queried),
+            Err(CheckError::NoAnswer(_)) => assert!(is_queried),
+            result => panic!("{result:?}"),
+        }
+    }
+}
