@@ -51,6 +51,10 @@ impl Group {
     }
 }
 
+fn read_cpu_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime).try_into().unwrap()
+}
+
 /// One member's threads answer all shares, and three of each query's answers must give its row.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "a measurement"]
@@ -71,6 +75,7 @@ async fn measure_reply_queries() {
         store.replies.add_table(table);
         for rate in [3, 102, 300].into_iter().filter(|_| continuation_probability == 0.5) {
             let (start_time, header, store) = (Instant::now(), &header, &store);
+            let start_cpu_time = read_cpu_time();
             let run_queries = |index: u32| async move {
                 let send_time = start_time + Duration::from_secs(3) * index / rate;
                 tokio::time::sleep_until(send_time.into()).await;
@@ -89,9 +94,10 @@ async fn measure_reply_queries() {
             let mut times = join_all((0..rate / 3 * LOAD_SECONDS).map(run_queries)).await;
             times.sort();
             let answer_rate = 3.0 * times.len() as f64 / start_time.elapsed().as_secs_f64();
+            let cpu_time = (read_cpu_time() - start_cpu_time) / (3 * times.len() as u32);
             let (median, max) = (times[times.len() / 2], times[times.len() - 1]);
             println!(
-                "{rate} queries/s: {answer_rate:.0} answers/s, median {median:.2?}, max {max:.2?}"
+                "{rate} queries/s: {answer_rate:.0} answers/s at {cpu_time:.1?} of CPU, median {median:.2?}, max {max:.2?}"
             );
         }
     }
