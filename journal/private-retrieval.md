@@ -46,3 +46,10 @@ Another model attacked the design before it was built.
 
 - The first check asked for no row of replies without a tag, which a test with a large table found.
 - With two tables for one head, a source chose the older, and showed an expired reply.
+- A mutation that trusts a table with f votes passed every test, because the true table had more. A test now has honest
+  members without a table. Mutations that ignore a row's padding, or lower the shares' degree, each failed their test.
+
+## Not built
+
+Other exit groups could copy the certified files and answer from the same table, which needs no new trust. Today only the
+reply cascade's exit group answers.
