@@ -27,11 +27,23 @@ from .source_page import (
     fill_form,
     record_passphrase,
     set_fake_time,
+    submit_tip,
 )
+from .web_page import serve_files, wait_for_tip_state, write_web_file
 
 ATTACKS = ["censor", "corrupt_mailbox", "equivocate", "replay", "tamper"]
 CHEATER_INDEXES = [0, 3]
 COVER_OPTION = ["--cover-interval", "0.5"]
+FOLLOW_UP_SCRIPT = """async (tip) => {
+  const line = await (await import("/qmix.js")).openTipLine();
+  let replies = [];
+  for (let count = 0; count < 180 && replies.length === 0; count++) {
+    ({ replies } = await line.readReplies(tip.passphrase, tip.newsroom));
+    await new Promise((resolve) => setTimeout(resolve, 1000));
+  }
+  const { state } = await line.waitForTip(await line.submitTip({ ...tip, isFollowUp: true }));
+  return [...replies.map(({ text }) => text), state];
+}"""
 
 pytestmark = pytest.mark.xdist_group("cheating_devnet")
 
@@ -142,6 +154,50 @@ def test_conversation_through_both_pages_leaves_nothing_on_the_sources_disk(
     assert find_files_with_text(tmp_path, [passphrase, tip, follow_up, *answers]) == []
     counts = list(map(Counter.__sub__, devnet.count_actions(), initial_counts))
     assert all(counts) and set().union(*counts) == set(ATTACKS), counts
+
+
+def test_conversation_through_the_page_and_the_module_for_browsers(
+    browser: Browser,
+    page: Page,
+    cheating_devnet: CheatingDevnet,
+    start_server: StartServer,
+    tmp_path: Path,
+) -> None:
+    tip, answer, follow_up = "The pier was never inspected.", "Which pier?", "The eastern one."
+    devnet, inbox, browser_type = cheating_devnet, page, browser.browser_type
+    mailbox = "newsroom-10" if browser_type.name == "chromium" else "newsroom-12"
+    inbox.goto(start_server("newsroom", "serve", *devnet.get_newsroom_arguments(mailbox)))
+    initial_counts = devnet.count_actions()
+    write_web_file(devnet, tmp_path / "index.html")
+    write_web_file(devnet, tmp_path / "qmix.js")
+    (tmp_path / "site.html").write_text("<!doctype html>")
+
+    options = get_launch_options(browser_type.name)
+    with (
+        serve_files(tmp_path) as port,
+        browser_type.launch_persistent_context(tmp_path / "profile", **options) as context,
+    ):
+        page = context.new_page()
+        page.goto(f"http://127.0.0.1:{port}/")
+        submit_tip(page, mailbox, tip)
+        passphrase = record_passphrase(page)
+        wait_for_tip_state(page, "Saved")
+        inbox.locator(".tip-row").click()
+        expect(inbox.locator("#reader-text")).to_have_text(tip)
+        send_reply(inbox, answer)
+
+        page.reload()
+        enter_passphrase(page, passphrase, mailbox)
+        expect(page.locator("#replies .tip-text")).to_have_text(answer)
+
+        page.goto(f"http://127.0.0.1:{port}/site.html")
+        tip_fields = {"newsroom": mailbox, "text": follow_up, "passphrase": passphrase}
+        assert page.evaluate(FOLLOW_UP_SCRIPT, tip_fields) == [answer, "saved"]
+        expect(inbox.locator("#thread .tip-text")).to_have_text([tip, answer, follow_up])
+
+    assert find_files_with_text(tmp_path / "profile", [passphrase, tip, answer, follow_up]) == []
+    counts = list(map(Counter.__sub__, devnet.count_actions(), initial_counts))
+    assert any(count["censor"] for count in counts), counts
 
 
 def run_command(*arguments: str | Path, text: str = "") -> subprocess.CompletedProcess[str]:
