@@ -49,8 +49,8 @@ impl FromStr for BridgeUrl {
 pub fn check_build() -> Result<()> {
     ensure!(
         !CORE.is_empty(),
-        "this qmix was built without the page for browsers. To include it, install clang and \
-             Node.js 20, run these commands in the source tree, and then build or install qmix again:\n  \
+        "this qmix was built without the page for browsers. To include it, install clang, \
+             llvm-ar and Node.js 20, run these commands in the source tree, and then build or install qmix again:\n  \
              rustup target add wasm32-unknown-unknown\n  npm ci && npm run build"
     );
     Ok(())

@@ -1,0 +1,55 @@
+# The source in a browser
+
+## Problem
+
+A source had to download a program, which is evidence and does not run on a phone. The core without I/O type-checked for
+WebAssembly, but had never been linked. blst and ring compiled with clang 14 at the first attempt.
+
+## What is shared
+
+| Part | Choice |
+|---|---|
+| The page's API | axum's router builds for WebAssembly without its default features. So `qmix-source-api` is the old `api.rs` behind a trait, and the worker calls it as a service. |
+| TLS and HTTP | rustls and hyper over any stream, in `qmix-http`. Only the provider differs: ring in place of AWS-LC. |
+| A task's event loop | `Task::run`, for both drivers. |
+| HTML, CSS and scripts | The same files. Only `edition.js` and `closing.js` exist twice. |
+| Not shared | The scheduler's driver, since most of the local one concerns other processes. The mirror, which asks one bridge after another without hedging. |
+
+Running all of `qmix-client` in the browser was rejected on paper: Tokio's timers need a clock and a thread that may block.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How `qmix` gets the WebAssembly | `npm run build` writes `dist/`, which the next Cargo build embeds. | A nested Cargo call in `build.rs` would make each build depend on what happens to be installed. A file next to the program is lost by `cargo install`. |
+| The first directory | It is in the file, so the form needs no network. With 4,000 newsrooms that adds 0.37 MB. | A download first, with the mirror's fixed wait of 4 s. |
+| A newer directory | Stored in the browser before it is used. | Only in memory. After a reload, an entry could then name a cascade or key that the page's copy lacks. |
+| The outbox | IndexedDB. Each entry names its owner, and a write checks that in its transaction. | `sessionStorage`: a duplicated tab has a copy of the tip, and builds a second packet. Web Locks: a suspended tab keeps its lock, and outside Tor Browser an onion page has none. |
+| Argon2 | A new worker for each passphrase or stamp. | The worker that sends would delay cover just when the user acts. |
+| Which bridge | The one with the fewest unanswered handshakes and requests. | The last one that completed a handshake, since a bridge can forward that and withhold the receipt. |
+
+## One WebSocket per connection failed
+
+The first version opened a WebSocket for each connection, and passed every test on loopback. But a browser opens only one
+WebSocket to a host at a time (RFC 6455, 4.1), and each takes three round trips. A proxy that added delay showed it. These
+are the cover packets saved in 40 s, of about 32 slots, and the time to a tip's receipt, in one run each:
+
+| Round trip | Chromium before | Firefox before | Chromium after | Firefox after |
+|---|---|---|---|---|
+| 0.3 s | 30, 3.3 s | 32, 5.3 s | 30, 2.9 s | 31, 3.5 s |
+| 0.7 s | 10, 27.9 s | 2, none | 31, 3.0 s | 31, 4.6 s |
+| 1.2 s | not run | not run | 37 with a backlog, 8.8 s | 37, 9.0 s |
+
+So it would have failed in Tor Browser. Now a WebSocket carries one connection after another, and a page opened 3 to 9 in a
+minute. The runs after the change also had the signed status, but those before already used about one connection per packet.
+Multiplexing would need only one WebSocket, but also flow control and buffers in the bridge.
+
+## Time
+
+Chromium's throttling of the processor is for pages, so `tests/browser/measure_web_page.py` stops the renderer for three quarters
+of the time. A profile without slowing, on a busy machine, showed 25 to 40 ms for a packet, nearly all X25519, and 22 to 34 ms for its
+receipt. The longest task, about 120 ms, is the first packet together with its epoch's certificates. Slowed, that took 340 to 400 ms.
+
+In both browsers, a tip of 16 KB in parts arrived whole during 200 s of cover, across the renewal of the WebSockets.
+
+Not run: Safari, a real phone, Tor Browser itself, and a stamp under a real overload.
