@@ -40,3 +40,19 @@ Links between groups are not measured: only 4 of a batch's 48 delays cross them.
 
 Cheaters can tell each member another delay. A gateway with a higher rate than its peers would get its blocks deferred. So members
 announce their rates. A gateway applies the third lowest and enforces the third highest, and the honest median lies between those.
+
+## The table
+
+Single runs of the simulator with nine direct joins, `flood` and `stall` by members 1 and 2, and epochs of 20 s. The controller
+lowered the rate in none. A simulated packet stands for 40 to 250, which rounds the rate down.
+
+| Mbit/s | Delay, ms | Load; rate | Saved | Slowest from the receipt; from the submission |
+|---|---|---|---|---|
+| 1,000 | 50 to 300 | 3,500; 3,600 | 100% | 19.9; 26.0 s |
+| 1,000 | 300 | 2,500; 2,600 | 100% | 25.3; 31.0 s |
+| 400 | 50 to 300 | 1,200; 1,200 | 100% | 17.9; 24.9 s |
+| 200 | 50 to 300 | 450; 440 | 99.4% | 21.1; 26.6 s |
+| 2,400 (ten direct joins) | 50 to 300 | 5,000; 5,000 | 100% | 15.6; 22.8 s |
+
+Runs between machines have taken about 5 s longer than the simulator. The long links' rates up to 400 Mbit/s are unchanged, since
+real relays failed above them.

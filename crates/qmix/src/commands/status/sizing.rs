@@ -8,7 +8,8 @@ pub const MAX_CLOCK_ERROR_MINUTES: u64 = 5;
 /// The kernel reserves a part of the installed memory.
 const USABLE_MEMORY_FRACTION: f64 = 0.9;
 
-/// The tips per second of the table's two rows that bound the interpolation.
+/// The tips per second of the table's two rows that define the interpolation. Above the second, only
+/// the amounts of data grow.
 const TIP_RATES: [f64; 2] = [100.0, 2500.0];
 const CORE_COUNTS: [f64; 2] = [3.0, 8.0];
 const MEMORY_BYTES: [f64; 2] = [4e9, 8e9];
@@ -29,15 +30,15 @@ pub struct Sizing {
 impl Sizing {
     pub fn new(admission_rate: u32) -> Self {
         let [low_rate, high_rate] = TIP_RATES;
-        let weight =
-            ((f64::from(admission_rate) - low_rate) / (high_rate - low_rate)).clamp(0.0, 1.0);
-        let interpolate = |[low, high]: [f64; 2]| (low + weight * (high - low)).round() as u64;
+        let weight = ((f64::from(admission_rate) - low_rate) / (high_rate - low_rate)).max(0.0);
+        let extrapolate = |[low, high]: [f64; 2]| (low + weight * (high - low)).round() as u64;
+        let interpolate = |values: [f64; 2]| extrapolate(values).min(values[1] as u64);
         Self {
             core_count: interpolate(CORE_COUNTS) as usize,
             memory_bytes: interpolate(MEMORY_BYTES),
-            monthly_traffic_bytes: interpolate(MONTHLY_TRAFFIC_BYTES),
-            daily_entry_bytes: interpolate(DAILY_ENTRY_BYTES),
-            daily_exit_bytes: interpolate(DAILY_EXIT_BYTES),
+            monthly_traffic_bytes: extrapolate(MONTHLY_TRAFFIC_BYTES),
+            daily_entry_bytes: extrapolate(DAILY_ENTRY_BYTES),
+            daily_exit_bytes: extrapolate(DAILY_EXIT_BYTES),
         }
     }
 
