@@ -4,8 +4,8 @@ from pathlib import Path
 
 from playwright.sync_api import Page, expect
 
-from ..conftest import StartServer, run_until_ready
-from .source_page import fill_form, start_source
+from ..conftest import Devnet, StartServer, run_until_ready
+from .source_page import LONG_INTERVAL, fill_form, send_from_page, start_source
 
 
 def test_long_tip_is_held_until_the_source_chooses_to_send_it(
@@ -23,3 +23,15 @@ def test_long_tip_is_held_until_the_source_chooses_to_send_it(
         expect(page.locator("#tips")).to_contain_text("That can last for hours")
         page.get_by_role("button", name="Send it anyway").click()
         expect(page.locator("#tips .badge")).to_have_text("Saved")
+
+
+def test_tip_skips_a_long_wait_only_after_a_warning(
+    page: Page, start_server: StartServer, devnet: Devnet, tmp_path: Path
+) -> None:
+    option = f"--cover-interval={LONG_INTERVAL}"
+    page.goto(start_source(start_server, devnet.config, tmp_path, option))
+    send_from_page(page, "newsroom-3777", "The auditor was told to wait.")
+    expect(page.locator("#tips .badge")).to_have_text("Waiting")
+    expect(page.locator("#tips")).to_contain_text("can see that you sent a tip")
+    page.get_by_role("button", name="Send it now").click()
+    expect(page.locator("#tips .badge")).to_have_text("Saved")
