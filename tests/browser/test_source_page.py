@@ -191,10 +191,9 @@ def test_list_is_complete_and_a_reload_asks_before_it_discards_a_draft(
     expect(page.get_by_label("Your tip", exact=True)).to_have_value("A draft.")
 
 
-@pytest.mark.parametrize(("offset", "direction"), [("+5h", "ahead"), ("-5h", "behind")])
-def test_wrong_clock_is_reported(
+@pytest.mark.parametrize("offset", ["+5h", "-5h"])
+def test_tip_is_saved_despite_a_wrong_clock(
     offset: str,
-    direction: str,
     page: Page,
     devnet: Devnet,
     start_server: StartServer,
@@ -204,7 +203,8 @@ def test_wrong_clock_is_reported(
     set_fake_time(monkeypatch, offset)
     monkeypatch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
     page.goto(start_source(start_server, devnet.config, tmp_path, "--cover-interval", "0.5"))
-    expect(page.locator("#network-notice")).to_contain_text(f"clock is about 5 h {direction}")
+    submit_tip(page, "newsroom-3778", "A tip from another time zone.")
+    expect(page.locator("#tips .badge")).to_have_text("Saved")
 
 
 def test_refusal_is_explained(
