@@ -34,7 +34,7 @@ tip took 40 to 44 s from its receipt under the whole flood, 34 to 36 s without j
    the header. A member needs a fetch only until its batch is retired, so a budget can delay the cascade only by stopping the retirements. After 6 s without one, every request is answered.
 2. **A peer is resynchronized once in 2 s**, after three at once. It was once in 0.5 s.
 3. **A peer's share of the downlink follows the load** (`member/load.rs`): 1.1 times what the plan needs for the largest open batch, and at least half of the full link's share. A member that lacks
-   data, has four open batches, or has retired none for 6 s gives the whole share, as before.
+   data, misses a member's heartbeats, has four open batches, or has retired none for 6 s gives the whole share, as before.
 
 | Build | From the receipt | From the submission |
 |---|---|---|
@@ -43,7 +43,12 @@ tip took 40 to 44 s from its receipt under the whole flood, 34 to 36 s without j
 | 1 and 2, and another change that shortens the newsroom's download | 22.5 s | 29.8 s |
 | The same and 3 | 22.2 s | 29.6 s |
 
-The lab's flooder needed no change. It requests every object 100 times a second and sends junk at its link's rate, so it takes whatever these rules allow.
+With direct joins, the same runs take 19.2 and 26.3 s, and 19.3 and 26.6 s without change 3. So the simulator, which has no router queues, shows almost no gain from that change.
+
+**Change 3 has a cost.** A former flooder has no burst left, and sends at its smaller share when the group suddenly needs it. In `worst-moving-flood.toml` at three scales, the slowest tip took
+27.4, 19.7 and 20.4 s from its receipt with the change, and 23.3, 21.1 and 19.8 s without it. The condition on heartbeats was added for that. It does not help if the next faulty members keep sending them.
+
+The lab's flooder needed no change for these rules. It requests every object 100 times a second and sends junk at its link's rate, so it takes whatever these rules allow.
 
 ## Rejected on paper
 

@@ -231,3 +231,19 @@ The heap profile of an exit member at 415 MiB, in an overloaded flood, had 343 M
 A member keeps 5 packet lengths of fragments for each packet in flight, because a joining member may restart. So memory
 grows when batches are slow, and only the admission window limits that. In the stopped cascade above, the connections of
 waiting sources took about 100 MiB at an entry member. Only the limit of 30,000 connections bounds those.
+
+## The sizing at 3,500 tips/s
+
+Between machines, with `flood` and `stall` at 3,500 tips/s and direct joins, the largest relay had 2,275 MiB, in one run. That is under the limit of 4 GiB.
+
+The sizing covers more than the lab attacks at once. It was a line to 8 GB at 2,500 tips/s, which nobody had derived. By calculation:
+
+| GB | 1,000 tips/s | 2,000 | 3,500 |
+|---|---|---|---|
+| Batches in flight, scaled from that run less the flooders' shards | 0.6 | 1.0 | 1.7 |
+| The bounds of six cheating peers | 1.4 | 1.6 | 2.0 |
+| Pending writes | 0.3 | 0.3 | 0.3 |
+| The sum, with the 7/16 of the machine that clients may take | 4.1 | 5.2 | 7.1 |
+| The sizing, which is now a line to 8 GB at 4,500 | 4.8 | 5.7 | 7.1 |
+
+So a flood of connections beside all other attacks can still exceed 4 GiB. A limit that fits would leave clients almost nothing, and an exit relay has 4,000 newsrooms.

@@ -78,7 +78,7 @@ def test_status_and_check_report_a_wrong_clock_and_each_resource(tmp_path: Path)
         for text in [
             "FAILED  clock: ",
             "warning cores: 1; expected 8",
-            "FAILED  memory: 1.0 GB; expected at least 8.0 GB",
+            "FAILED  memory: 1.0 GB; expected at least 6.2 GB",
             "bandwidth: 1000 Mbit/s",
             "note    traffic: up to ",
             "entry data: up to ",

@@ -1,5 +1,6 @@
 //! Fills the member's lane with valid packets, past its own admission control, and fills its peers'
-//! links and queues with requests and junk. It acknowledges nothing, so that they send everything.
+//! links and queues with requests and junk. It acknowledges nothing, so that they send everything,
+//! and claims to have closed the honest lanes.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -183,6 +184,11 @@ impl Attack for Flood {
     ) -> Option<Message> {
         if is_acknowledgement(&message) && !adversary.is_colluder(to) {
             return adversary.drop_message();
+        }
+        if let Message::Heartbeat(mut heartbeat) = message {
+            // The real member closes the lane that the attack has taken over, which would end the flood.
+            heartbeat.state.closed_lanes.1 = adversary.get_honest_members();
+            return Some(heartbeat.into());
         }
         let Message::Entry(entry::Message::Block(block)) = &message else { return Some(message) };
         if let Entry::Vacant(slot) = self.lanes.entry(block.header.epoch) {

@@ -23,31 +23,22 @@ const ORDER_3_SLOW_LINKS: &str =
 const MIN_SAVED_FRACTION: f64 = 0.9;
 
 fn verify_deadline(scenario: &Scenario, scale: u32) -> Report {
-    verify_deadline_and_saved_fraction(scenario, scale, MIN_SAVED_FRACTION)
-}
-
-fn verify_deadline_and_saved_fraction(
-    scenario: &Scenario,
-    scale: u32,
-    min_fraction: f64,
-) -> Report {
     // The searches ran on such paths, which is what tunnels between test machines have carried.
     let path_mbit = NonZeroU32::new(170);
     let specification =
         Specification { scale: scale.try_into().unwrap(), path_mbit, ..Default::default() };
     let report = run_scenario(scenario, specification, None, false).unwrap();
     let admitted_count = f64::from(scenario.compute_expected_rate()) * scenario.duration_seconds;
-    let min_saved_count = min_fraction * admitted_count.min(report.tips.offered as f64);
+    let min_saved_count = MIN_SAVED_FRACTION * admitted_count.min(report.tips.offered as f64);
     assert!(report.passed && report.tips.saved as f64 >= min_saved_count, "{report}");
     report
 }
 
-/// Runs the scenario `text` with a load of 88% of its rate instead of `load`. A run that saves under
-/// 85% fails with a message that no known issue expects.
+/// Runs the scenario `text` with a load of 88% of its rate instead of `load`.
 fn run_below_the_rate(text: &str, load: u32, scale: u32) -> Report {
     let rate = Scenario::parse(text).unwrap().compute_expected_rate();
     let text = text.replace(&format!("[[0, {load}]]"), &format!("[[0, {}]]", rate * 88 / 100));
-    verify_deadline_and_saved_fraction(&Scenario::parse(&text).unwrap(), scale, 0.85)
+    verify_deadline(&Scenario::parse(&text).unwrap(), scale)
 }
 
 fn verify_no_refusal_below_the_rate(text: &str, load: u32, scale: u32) {

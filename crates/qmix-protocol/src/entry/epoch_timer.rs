@@ -190,6 +190,7 @@ impl EpochTimer {
         view: &View,
         activity: &Activity,
         packet_count: u64,
+        closed_lanes: MemberSet,
     ) -> bool {
         // A recovering member keeps requesting batches until it gets its epoch end.
         if activity.is_draining() && !view.is_batch_requested && !activity.is_deactivating() {
@@ -204,7 +205,9 @@ impl EpochTimer {
             return self.directory_ends.is_end_due(directory, keys, activity)
                 || self.is_expired(context, activity);
         }
-        let is_requested = self.requesters.accept_requests(context, view.abstaining_members);
+        // The owner of a closed lane needs a new epoch too, and has the same allowance.
+        let requesters = view.abstaining_members.union(closed_lanes);
+        let is_requested = self.requesters.accept_requests(context, requesters);
         self.requested_batch_count = is_requested.then(|| self.requested_batch_count.unwrap_or(0));
         // With at most f stopped lanes, the others admit the whole rate.
         let is_end_useful = self.requested_batch_count >= Some(EARLY_END_DELAY_BATCH_COUNT)

@@ -42,7 +42,7 @@ use self::batches::{DecidedBatch, DecidedBatches};
 use self::epoch_timer::EpochTimer;
 use self::format1::{CoverBlocks, LaneCover, LaneLimits};
 use self::inclusion::InclusionQueries;
-use self::lanes::{Lanes, Phase, respond_to_submit};
+use self::lanes::{Lanes, Phase, RateFactors, respond_to_submit};
 use self::retention::Retention;
 use self::submission_policy::SubmissionPolicy;
 use crate::api::{AdmissionLoad, MemberStatus, RefusalReason, Request, SubmitResponse};
@@ -148,7 +148,22 @@ impl Entry {
 
     /// Returns whether the member's own lane takes packets only in a new epoch.
     pub fn is_lane_stopped(&self) -> bool {
-        self.admission.progress.is_lane_stopped
+        self.admission.progress.is_lane_stopped || self.lanes.get_open_epoch().is_own_lane_closed()
+    }
+
+    pub fn get_closed_lanes(&self) -> (Epoch, MemberSet) {
+        (self.open.epoch, self.lanes.get_open_epoch().closures.closed)
+    }
+
+    fn poll_closures(&mut self, context: &Context, view: &View) {
+        let claims = view.closed_lanes.iter().filter(|(_, (epoch, _))| *epoch == self.open.epoch);
+        let closures = &mut self.lanes.get_or_create_epoch(context, self.open.epoch).closures;
+        closures.handle_claims(context, claims.map(|&(member, (_, lanes))| (member, lanes)));
+        // During the last batch, all lanes of the next epoch take packets.
+        self.admission.rate_factors = match self.open.is_last_of_epoch {
+            true => RateFactors::NEUTRAL,
+            false => closures.compute_rate_factors(context.committee()),
+        };
     }
 
     /// Returns the packets per second that this member's controller allows each lane.
@@ -177,6 +192,7 @@ impl Entry {
         self.record_transitions(context, view);
         self.epoch_timer.age.poll(context, self.open.epoch);
         self.poll_collecting_batch(context, view);
+        self.poll_closures(context, view);
         let has_reported = self.reporters.contains(context.own_index());
         self.admission.poll(
             context,
@@ -466,10 +482,18 @@ impl Entry {
         let Self { open, activity, admission, lanes, batch_timer, .. } = self;
         let packet_count = lanes.get_open_epoch().count_certified_packets();
         let is_format_1 = lanes.get_open_epoch().is_format_1();
+        let closed_lanes = lanes.get_open_epoch().closures.closed;
         // Without the next epoch's keys, sources could build no packets after the last batch.
         let is_flagged = !activity.stage.is_ending()
             && view.epoch_keys.contains_key(&open.epoch.next())
-            && (is_format_1 || self.epoch_timer.is_end_due(context, view, activity, packet_count));
+            && (is_format_1
+                || self.epoch_timer.is_end_due(
+                    context,
+                    view,
+                    activity,
+                    packet_count,
+                    closed_lanes,
+                ));
         let is_requested = is_requested_batch_useful(view, open.number, lanes);
         let interval = admission.interval;
         let demand = Demand {

@@ -53,8 +53,8 @@ impl SubmissionPolicy<'_> {
         };
         let has_keys_of_format_2 = (view.epoch_keys.get(&epoch))
             .is_some_and(|keys| keys.get_packet_format() != PacketFormat::V1);
-        let is_lane_stopped =
-            self.admission.progress.is_lane_stopped && epoch == self.lanes.open_epoch;
+        let is_lane_stopped = lanes.is_own_lane_closed()
+            || (self.admission.progress.is_lane_stopped && epoch == self.lanes.open_epoch);
         if !is_active && self.activity.is_draining() {
             Some(RefusalReason::Inactive)
         } else if view.unavailable.is_some() {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crate::api::{EpochKeys, RefusalReason};
 use crate::filter::EpochHashes;
-use crate::ids::{BatchNumber, Epoch, MemberSet};
+use crate::ids::{BatchNumber, Epoch, MemberIndex, MemberSet};
 use crate::message::heartbeat::GroupHealth;
 
 #[derive(Debug)]
@@ -35,6 +35,8 @@ pub struct View<'a> {
     pub abstaining_members: MemberSet,
     /// The members whose lanes take packets only in a new epoch, including this one.
     pub stopped_lane_count: usize,
+    /// The [`crate::health::OwnState::closed_lanes`] of the other members that name any.
+    pub closed_lanes: Vec<(MemberIndex, (Epoch, MemberSet))>,
     /// The highest [`crate::health::OwnState::activation_version`] that f+1 members reach.
     pub activation_version: u64,
 }

@@ -18,7 +18,7 @@ pub use resources::{MAX_PEELING_UTILIZATION, ResourceMonitor};
 
 use crate::committee::{Committee, select_honest_lower_bound};
 use crate::context::Context;
-use crate::ids::{GroupIndex, MemberSet, Peer, Time};
+use crate::ids::{Epoch, GroupIndex, MemberIndex, MemberSet, Peer, Time};
 
 /// Heartbeats are most of an idle relay's cost, so one that is unchanged follows after two intervals.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
@@ -98,6 +98,13 @@ impl Health {
     pub fn count_stopped_lanes(&self, context: &Context) -> usize {
         let heartbeats = self.iter_heartbeats(context, context.own_group());
         heartbeats.filter(|heartbeat| heartbeat.state.is_lane_stopped).count()
+    }
+
+    pub fn list_closed_lanes(&self, group: GroupIndex) -> Vec<(MemberIndex, (Epoch, MemberSet))> {
+        let peers = self.peers.iter().filter(|(peer, _)| peer.group == group);
+        let claims =
+            peers.map(|(peer, (_, heartbeat))| (peer.member, heartbeat.state.closed_lanes));
+        claims.filter(|(_, (_, lanes))| !lanes.is_empty()).collect()
     }
 
     pub fn cascade(&self) -> &CascadeHealth {

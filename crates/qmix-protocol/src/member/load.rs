@@ -28,7 +28,11 @@ impl RunningMember {
         if context.now < self.load.next_update {
             return;
         }
-        let is_behind = open_sizes().count() > MAX_OPEN_BATCH_COUNT
+        // Without a member, the group may need a former flooder, which has no burst left.
+        let is_member_missing =
+            self.health.select_members(context.own_group(), |_| true) != context.other_members();
+        let is_behind = is_member_missing
+            || open_sizes().count() > MAX_OPEN_BATCH_COUNT
             || self.transfers.is_retirement_overdue(context.now)
             || !self.list_missing_data(context).is_empty();
         let interval = context.config.parameters.get_min_batch_interval();

@@ -83,6 +83,7 @@ pub fn build_entry_view<'a>(
         lane_rate_bounds: health.find_lane_rate_bounds(context),
         is_batch_requested: health.cascade().is_batch_requested,
         abstaining_members,
+        closed_lanes: health.list_closed_lanes(context.own_group()),
         stopped_lane_count: health.count_stopped_lanes(context),
         activation_version: health
             .find_honest_lower_bound(context, |state| state.activation_version),
@@ -238,6 +239,7 @@ impl RunningMember {
             is_abstaining: self.is_abstaining(),
             is_disk_low,
             is_disk_stalled,
+            closed_lanes: self.entry.as_ref().map(Entry::get_closed_lanes).unwrap_or_default(),
             is_lane_stopped: self.entry.as_ref().is_some_and(Entry::is_lane_stopped),
             undecided_batch_count: self.acceptor.count_accepted_from(self.ledger.next_batch),
             first_retained_epoch: self.mixer.history.hashes.first_retained_epoch,

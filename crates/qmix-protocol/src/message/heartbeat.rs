@@ -16,6 +16,8 @@ pub struct OwnState {
     pub is_disk_stalled: bool,
     /// Its own lane gets no further certificate in this epoch.
     pub is_lane_stopped: bool,
+    /// Its open epoch, and the lanes of that in which it signs no further block.
+    pub closed_lanes: (Epoch, MemberSet),
     /// The batches that its group has accepted and it has not decided.
     pub undecided_batch_count: u8,
     /// In the entry group, the packet hashes of all earlier epochs have expired.

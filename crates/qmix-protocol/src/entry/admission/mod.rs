@@ -25,6 +25,7 @@ use self::controller::{Controller, Load};
 use self::interval::BatchInterval;
 use self::progress::Progress;
 use self::recent_rates::RecentRates;
+use super::lanes::RateFactors;
 use super::view::View;
 use crate::api::AdmissionLoad;
 use crate::committee::select_honest_lower_bound;
@@ -175,6 +176,7 @@ impl Limits {
 pub(super) struct Admission {
     pub interval: BatchInterval,
     pub progress: Progress,
+    pub rate_factors: RateFactors,
     own_lane: MemberIndex,
     controller: Controller,
     alarm: Alarm,
@@ -216,6 +218,7 @@ impl Admission {
             refusal_rate: 0.0,
             interval,
             progress: Progress::default(),
+            rate_factors: RateFactors::NEUTRAL,
             own_lane: context.own_index(),
             lanes: vec![LaneUsage::default(); lane_count],
             limits: Limits { reserve, ..Limits::default() },
@@ -358,6 +361,11 @@ impl Admission {
             .block_rates
             .update_maximum(now, own_rate.max(high_rate), BLOCK_RATE_DURATION)
             .min(max_rate);
+        // The controller's share already includes what closed lanes leave unused.
+        let own_factor = if self.is_rate_lowered() { 1.0 } else { self.rate_factors.own };
+        self.limits.rate *= own_factor;
+        self.limits.packet_rate *= own_factor;
+        self.limits.block_rate *= self.rate_factors.others;
         // A bucket that was filled at a high rate would close the lane for long at a low one. In the other
         // direction, the gateway would add a burst to each rise.
         for (lane, usage) in self.lanes.iter_mut().enumerate() {

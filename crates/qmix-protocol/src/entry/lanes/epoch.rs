@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use qmix_crypto::Signature;
 
+use super::closures::Closures;
 use super::freezes::Freezes;
 use super::gateway::Gateway;
 use super::lane::{BUFFER_FACTOR, Lane, MAX_UNBATCHED_BLOCK_COUNT};
@@ -37,6 +38,7 @@ pub struct EpochLanes {
     pub is_abstaining: bool,
     pub lanes: Vec<Lane>,
     pub gateway: Gateway,
+    pub closures: Closures,
     own_index: MemberIndex,
     /// The member verifies and signs no block until it knows the format.
     format: Option<PacketFormat>,
@@ -51,6 +53,7 @@ impl EpochLanes {
             is_abstaining: true,
             lanes: owners.map(|owner| Lane::new(epoch, owner)).collect(),
             gateway: Gateway::default(),
+            closures: Closures::default(),
             own_index: context.own_index(),
             format: None,
         }
@@ -125,6 +128,10 @@ impl EpochLanes {
         let lane = &self.lanes[self.own_index.index()];
         let height = lane.get_certified_tip().height;
         (self.is_acknowledging() && lane.get_head().height > height).then_some(height)
+    }
+
+    pub fn is_own_lane_closed(&self) -> bool {
+        self.closures.closed.contains(self.own_index)
     }
 
     pub fn is_gateway_stalled(&self, now: Time) -> bool {
@@ -236,6 +243,13 @@ impl EpochLanes {
         let certificate = certificate.verify(context.committee())?;
         let is_reportable = self.are_lanes_growing();
         let lane = &mut self.lanes[certificate.header.lane.index()];
+        // The other members have signed a block that this gateway did not cut, as after a compromise.
+        if lane.owner == self.own_index
+            && !self.is_abstaining
+            && lane.is_foreign(&certificate.header)
+        {
+            self.closures.closed.insert(lane.owner);
+        }
         lane.insert_certificate(context, certificate, is_reportable);
         Some(lane)
     }
@@ -315,7 +329,7 @@ impl EpochLanes {
         }
         gateway.push_blocks(context, lane, peers);
 
-        for owner in context.other_members().iter() {
+        for owner in context.other_members().difference(self.closures.closed).iter() {
             let lane = &mut self.lanes[owner.index()];
             let mut try_admit = |count| try_admit(owner, count);
             while let Some(header) =

@@ -178,6 +178,12 @@ impl Lane {
         self.get_certified_digest(header.height) == Some(header.compute_digest())
     }
 
+    /// Returns whether `header` is above the acknowledged blocks, or differs from the held one.
+    pub fn is_foreign(&self, header: &BlockHeader) -> bool {
+        header.height > self.acknowledged.height
+            || self.get_block(header.height).is_some_and(|block| block.header != *header)
+    }
+
     /// Returns whether the member has neither a block at `height` nor retired it.
     pub fn is_vacant(&self, height: u64) -> bool {
         height > self.retired_height && !self.blocks.contains_key(&height)

@@ -5,6 +5,7 @@
 //! or will do so, as will each of its reports until then. The 2f+1 signers of a receipt and the
 //! 2f+1 reporters of a batch share an honest member, so no leader can leave a saved packet out.
 
+mod closures;
 mod epoch;
 mod freezes;
 mod gateway;
@@ -15,6 +16,7 @@ use std::collections::BTreeMap;
 pub use crate::ledger::block::{
     Block, BlockCertificate, BlockHeader, LaneRange, LaneTip, MAX_BLOCK_PACKET_COUNT,
 };
+pub(super) use closures::RateFactors;
 pub(super) use epoch::{EpochLanes, Phase};
 pub(super) use gateway::{STALL_TIMEOUT, build_refusal, respond_to_submit};
 pub use lane::MAX_UNBATCHED_BLOCK_COUNT;

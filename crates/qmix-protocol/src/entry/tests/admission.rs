@@ -15,7 +15,7 @@ use crate::filter::OpenEpoch;
 use crate::ids::{BatchNumber, Epoch, MemberIndex};
 
 /// Offers 200 packets/s to each of `gateways`, and returns the packets per second that were saved.
-fn measure_saved_rate(group: &mut Group, gateways: Range<usize>, seconds: usize) -> usize {
+pub fn measure_saved_rate(group: &mut Group, gateways: Range<usize>, seconds: usize) -> usize {
     let first_index = group.submissions.len();
     for _ in 0..100 * seconds {
         gateways
@@ -33,7 +33,7 @@ fn measure_saved_rate(group: &mut Group, gateways: Range<usize>, seconds: usize)
     indices.filter(|&index| group.is_saved(index)).count() / seconds
 }
 
-fn build_group(admission_rate: u32) -> Group {
+pub fn build_group(admission_rate: u32) -> Group {
     let mut group = Group::new(1, build_parameters());
     group.set_admission_rate(0..MEMBER_COUNT, admission_rate);
     group

@@ -79,6 +79,8 @@ pub struct Group {
     pub is_batch_requested: bool,
     /// Replaces the `activation_version` in the heartbeats of member 0.
     pub false_activation_version: Option<u64>,
+    /// The lanes of epoch 0 that member 0 claims to have closed.
+    pub false_closures: Option<MemberSet>,
     pub unavailable: Option<RefusalReason>,
     /// The members that deny that outage.
     pub available_member_count: usize,
@@ -162,6 +164,11 @@ macro_rules! build_view {
                 .then_some(MemberIndex(3))
                 .into_iter()
                 .collect(),
+            closed_lanes: ((0..).map(MemberIndex).zip(&$group.nodes))
+                .filter(|(_, node)| node.is_running)
+                .map(|(member, node)| (member, node.entry.get_closed_lanes()))
+                .chain($group.false_closures.map(|lanes| (MemberIndex(0), (Epoch(0), lanes))))
+                .collect(),
             stopped_lane_count: ($group.nodes.iter())
                 .filter(|node| node.is_running && node.entry.is_lane_stopped())
                 .count(),
@@ -241,6 +248,7 @@ impl Group {
             undecided_batch_count: 0,
             is_batch_requested: false,
             false_activation_version: None,
+            false_closures: None,
             unavailable: None,
             available_member_count: 0,
             is_retiring: true,
@@ -283,7 +291,7 @@ impl Group {
         let view =
             View { abstaining_members: requester.into_iter().collect(), ..build_view!(self) };
         let Node { context, entry, .. } = &mut self.nodes[index];
-        entry.epoch_timer.is_end_due(context, &view, &entry.activity, 0)
+        entry.epoch_timer.is_end_due(context, &view, &entry.activity, 0, MemberSet::EMPTY)
     }
 
     /// Gives the members at `indices` a directory in which the cascade has `state`.

@@ -1,5 +1,6 @@
 mod admission;
 mod batch_wait;
+mod closures;
 mod directory_versions;
 mod drain;
 mod epochs;

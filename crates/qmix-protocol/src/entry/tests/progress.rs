@@ -6,12 +6,12 @@ use crate::api::RefusalReason;
 use crate::entry::{LaneTip, Message};
 use crate::ids::{Epoch, GroupIndex, MemberSet};
 
-fn get_refusal_reason(group: &Group, member: usize) -> Option<RefusalReason> {
+pub fn get_refusal_reason(group: &Group, member: usize) -> Option<RefusalReason> {
     group.get_status(member).refusal.map(|refusal| refusal.reason)
 }
 
 /// Member 0 ignores the state of the group, and sends a block.
-fn send_byzantine_block(group: &mut Group) -> impl Fn() -> u64 + use<> {
+pub fn send_byzantine_block(group: &mut Group) -> impl Fn() -> u64 + use<> {
     group.crash_member(0);
     let count = super::faults::count_messages(group, |_, message| {
         matches!(message, Message::AcknowledgeBlock { .. })

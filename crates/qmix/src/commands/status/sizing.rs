@@ -9,10 +9,12 @@ pub const MAX_CLOCK_ERROR_MINUTES: u64 = 5;
 const USABLE_MEMORY_FRACTION: f64 = 0.9;
 
 /// The tips per second of the table's two rows that define the interpolation. Above the second, only
-/// the amounts of data grow.
+/// the memory and the amounts of data grow.
 const TIP_RATES: [f64; 2] = [100.0, 2500.0];
 const CORE_COUNTS: [f64; 2] = [3.0, 8.0];
-const MEMORY_BYTES: [f64; 2] = [4e9, 8e9];
+/// The sum of a relay's bounds. See `journal/memory.md`.
+const MEMORY_BYTES: [f64; 2] = [4e9, 6.2e9];
+const MAX_MEMORY_BYTES: u64 = 8_000_000_000;
 const MONTHLY_TRAFFIC_BYTES: [f64; 2] = [22e12, 157e12];
 const DAILY_ENTRY_BYTES: [f64; 2] = [0.3e9, 7e9];
 const DAILY_EXIT_BYTES: [f64; 2] = [78e9, 560e9];
@@ -32,10 +34,9 @@ impl Sizing {
         let [low_rate, high_rate] = TIP_RATES;
         let weight = ((f64::from(admission_rate) - low_rate) / (high_rate - low_rate)).max(0.0);
         let extrapolate = |[low, high]: [f64; 2]| (low + weight * (high - low)).round() as u64;
-        let interpolate = |values: [f64; 2]| extrapolate(values).min(values[1] as u64);
         Self {
-            core_count: interpolate(CORE_COUNTS) as usize,
-            memory_bytes: interpolate(MEMORY_BYTES),
+            core_count: extrapolate(CORE_COUNTS).min(CORE_COUNTS[1] as u64) as usize,
+            memory_bytes: extrapolate(MEMORY_BYTES).min(MAX_MEMORY_BYTES),
             monthly_traffic_bytes: extrapolate(MONTHLY_TRAFFIC_BYTES),
             daily_entry_bytes: extrapolate(DAILY_ENTRY_BYTES),
             daily_exit_bytes: extrapolate(DAILY_EXIT_BYTES),
