@@ -31,5 +31,7 @@ One run each, with 179 to 447 simulated sources. Other changes had raised the fi
 | 100 | 97.1% | 96.0% |
 | 50 | 97.1% | 98.9% |
 
+With the same day's changes to hedging and admission, the three scales save 97.8, 98.7 and 98.4%.
+
 The floor is 90% again. **The aim of 99.9% is missed**, and one scale got worse. Three lanes still admit only 84% of the rate. At the scenario's end three lanes are closed and two members paused, so sources
 whose packets missed an epoch's end wait for the next one until their 30 s have passed.
