@@ -19,8 +19,8 @@ all tips, its list collected all their numbers, and both waited for the connecti
 | Counters that triggers keep in the database | Rejected on paper: a new format, another table that damage can falsify, and no answer to "how many are newer than this one". |
 | Chosen: counts for each block of 1,024 tips, in memory | The triggers of the search already tell which blocks have changed, in any process. The first count reads one index. |
 
-A list without a search text now walks back from its position. The page reads through a second connection, since a commit holds the
-first for up to half a second.
+A list without a search text now walks back from its position. The page reads through a second connection, since each commit holds the
+first.
 
 ## Writes
 
@@ -36,3 +36,25 @@ first for up to half a second.
 The spool, the log and the database each need the tip once, so 2.9 times is the limit of this design when all entries are the newsroom's.
 Larger pages pack the rows but multiply the cost of the digests. Three levels of sorted digest tables would give about 7 times, and recent
 digests in memory with pages of 16 KiB about 4.3 (both on paper). Reaching 3 takes that and the texts in append-only files beside the database.
+
+## Measurements
+
+These call the library as `fetch` and `serve` do, with a mock exit group and tips of 2,048 bytes without reply keys. They ran in the test profile
+on 4 threads of a shared machine, at load averages of 50 to 180. `strace` adds 5 ms to each sync.
+
+```sh
+RAYON_NUM_THREADS=4 strace -f --seccomp-bpf -o /dev/null -e trace=fsync,fdatasync -e inject=fsync,fdatasync:delay_exit=5000 \
+  cargo test -p qmix-newsroom --test newsroom busiest_newsroom -- --ignored --nocapture --test-threads 1
+```
+
+| Measure | Result | Target |
+|---|---|---|
+| Downloading, storing and printing 210,000 tips, three runs | **7,900, 9,100 and 10,000 tips/s** | 10,000 |
+| The same before the checks of a printed tip shared one snapshot, four runs | 6,300 to 8,200 tips/s | |
+| Status with 10 million tips while 3,000 a second arrive, one run: median, slowest | 0.8 ms, 8.5 ms | 200 ms |
+| A list of 50 | 1.1 ms, 9.2 ms | 200 ms |
+| The first count after a start | **0.68 s** | |
+| From a batch of 10,500 tips to the inbox | 1.1 to 1.6 s | |
+| Writes per received byte, if all or 40% of the bucket is the newsroom's | **10.5, 5.0** | 3 |
+
+The 10 million earlier tips are 3 bytes long, and the file is in the page cache. A list with a search text, or of answered threads, still reads all tips.

@@ -150,10 +150,11 @@ impl Inbox {
 
     fn may_be_printed_elsewhere(&self, sequence: u64) -> Result<bool, NewsroomError> {
         self.run(|connection| {
-            let has_mark = self.has_digest(connection, hash_repeat_mark(sequence));
+            let snapshot = connection.transaction()?;
+            let has_mark = self.has_digest(&snapshot, hash_repeat_mark(sequence));
             Ok(skip_unreadable_row(has_mark)?.unwrap_or(true)
-                || sequence <= read_repeat_end(connection)?
-                || !is_indexed(connection, sequence)?)
+                || sequence <= read_repeat_end(&snapshot)?
+                || !is_indexed(&snapshot, sequence)?)
         })
     }
 

@@ -1,4 +1,4 @@
-//! Measurements of the busiest newsroom. `docs/performance.md` has the command.
+//! Measurements of the busiest newsroom. `journal/busiest-newsroom.md` has the command.
 
 use std::io::Write;
 use std::time::{Duration, Instant};

@@ -1,5 +1,5 @@
-//! Times the downloads of a busy exit group over TCP with long round trips. `docs/performance.md` has
-//! the command.
+//! Times the downloads of a busy exit group over TCP with long round trips.
+//! `journal/coded-downloads.md` has the command.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
