@@ -10,7 +10,8 @@ from pathlib import Path
 import pytest
 from playwright.sync_api import Browser, BrowserContext, Page, expect
 
-from ..conftest import BINARY, REPOSITORY, Devnet, run_until_ready
+from ..conftest import BINARY, REPOSITORY, TIMEOUT_SECONDS, Devnet, run_until_ready
+from ..promise_check.network import wait_until
 from .conftest import MAILBOX_NAMES
 from .lying_bridge import run_lying_bridge
 from .source_page import record_passphrase, submit_tip
@@ -116,16 +117,18 @@ def test_dead_and_lying_bridges_do_not_stop_a_tip(
     with ExitStack() as stack:
         liars = [
             stack.enter_context(run_lying_bridge(honest_url, behavior))
-            for behavior in ("stall", "corrupt", "withhold_receipts")
+            for behavior in ("stall", "corrupt", "withhold_receipts", "corrupt")
         ]
         urls = [f"ws://127.0.0.1:{reserve_port()}", *(liar.url for liar in liars)]
-        write_web_file(devnet, tmp_path / "index.html", *urls, honest_url)
+        write_web_file(devnet, tmp_path / "index.html", *urls)
         page.goto(site_url)
         submit_tip(page, mailbox, TEXT)
+        # A page stays with a bridge that works, so none works until each has had its turn.
+        assert wait_until(lambda: all(liar.lie_counts for liar in liars), TIMEOUT_SECONDS)
+        liars[-1].behavior = "forward"
         wait_for_tip_state(page, "Saved")
         page.close()
         assert_delivered(devnet, mailbox)
-    assert any(liar.lie_counts for liar in liars)
 
 
 def test_page_says_what_to_do_without_webassembly_or_javascript(
