@@ -35,13 +35,13 @@ receipt in seconds, for the worst pair and as the mean over the pairs. These run
 
 | Mbit/s; path | Tips/s | Faults | Pairs | None | Ten | First nine | Even ten | Ten, thirds | Seven, thirds | **Nine** |
 |---|---|---|---|---|---|---|---|---|---|---|
-| 1,000; 333 | 3,500 | `flood`, `stall` | 8 | OLD3500 | 22.0; 21.0 | 24.9; 22.5 | 22.9; 21.6 | 22.3; 21.4 | 23.9; 22.7 | 23.2; 21.8 |
-| 1,000; 333 | 5,000 | `stall` | 21 | OLD5000 | 21.3; 19.7 | | | | | 21.7; 19.7 |
+| 1,000; 333 | 3,500 | `flood`, `stall` | 8 | 27.3; 26.4 * | 22.0; 21.0 | 24.9; 22.5 | 22.9; 21.6 | 22.3; 21.4 | 23.9; 22.7 | 23.2; 21.8 |
+| 1,000; 333 | 5,000 | `stall` | 21 | 23.0; 21.5 | 21.3; 19.7 | | | | | 21.7; 19.7 |
 | 1,000; 170 | 5,000 | `stall` | 8 | | 29.5; 27.1 | 25.6; 24.1 | 30.2; 28.6 | 29.6; 28.5 | 27.0; 25.2 | 24.4; 23.4 |
 | 400; 133 | 1,200 | `flood`, `stall` | 4 | 25.5; 25.0 | 21.7; 20.9 | | | | | 22.9; 22.0 |
 | 200; 67 | 450 | `flood`, `stall` | 4 | 27.8; 26.6 | 25.4; 24.1 | | | | | 25.7; 24.1 |
 
-The last row saved 99.4 to 99.7% for the worst pair, and the third 93 to 98% in the columns above 29 s. At 4,500 tips/s under both faults, each of the five plans that I ran saturated, and
+The cell with * has four pairs. The last row saved 99.4 to 99.7% for the worst pair, and the third 93 to 98% in the columns above 29 s. At 4,500 tips/s under both faults, each of the five plans that I ran saturated, and
 refused 3 to 13% on average.
 
 ## Choice
@@ -50,6 +50,19 @@ I first chose "Ten", which wins by about 1 s on paths of a third of the link. Be
 took 27.2 s from its receipt. But that was 5 s more than in the simulator, and batches waited 6.3 s for links while no member used over 67% of its own. A congested connection
 falls to half of its first rate, which is the 170 Mbit/s of the third row. There "Nine" gains 4 to 5 s, so it replaced "Ten".
 
+**No real run confirms that choice.** The next run between machines, with "Nine" and the new admission controller, saved 77% and took 37.9 s. Its hosts took up to 63% of a relay's
+processor time, against 18% before, and batches waited 3.5 s for cores instead of 1.5 s. Their wait for links was 6.7 s. The two plans have not alternated on the same machines.
+
+With "Nine" and the later changes up to ee1d89f3, the simulator gives this on 1,000 Mbit/s:
+
+| Tips/s | Faults | Pairs | Saved, at least | Slowest from the receipt | From the submission |
+|---|---|---|---|---|---|
+| 3,500 | `flood`, `stall` | 21 | 100% | 22.0 s | 28.8 s |
+| 3,900 | The same | 4 | 100% | 23.4 s | **31.2 s** |
+| 4,200 | The same | 4 | **96.6%** | 26.0 s | **33.6 s** |
+| 5,000 | `silent` | 21 | 100% | 20.8 s | 29.0 s |
+| 1,000 | `break_joins` | 21 | 100% | 12.6 s | 17.7 s |
+
 Order 3 had not been released, so the plan replaces it, and existing networks [move to it](layer-order.md#getting-the-order-to-existing-networks) as before.
 
 ## What failed
@@ -57,6 +70,18 @@ Order 3 had not been released, so the plan replaces it, and existing networks [m
 - **Twice the rate on paths with a direct join.** At 4,500 tips/s, "Ten" then refused 15% instead of 6%.
 - **Thirds.** They save another 3.3 copies in the group, but none at the busiest member: the handoff loads the five last holders, and the other two cannot take more joins.
 - **Ranking plans with real relays on one shared machine.** At a load average of 300, a run at a tenth of the scale waited 18 s for cores.
+
+Four further levers gained nothing. Each ran alone on "Nine", for three pairs at 3,500 tips/s under both faults, with four cores per member. The mean slowest tip took 21.4 s without any.
+
+| Lever | Seconds |
+|---|---|
+| Run a batch's jobs in the order of step plus slice, as its shards are sent | 21.5 |
+| Let a handoff's path carry 1.5 times its seventh of the link | 21.3 |
+| Weigh the slice half as much as the step in the order of shards | 21.4 |
+| Weigh it twice as much | 21.9 |
+
+**What stands in the way.** Under a flood, 5,000 tips/s are about 8,000 packets/s, and 7.7 copies fill the link at 7,000. The handoff's 2.3 copies are the next bytes to cut. And real
+batches wait over 6 s for links, which the simulator does not reproduce: it has no loss and no congestion control.
 
 ## Rules that keep it live
 

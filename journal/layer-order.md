@@ -7,6 +7,8 @@ about half idle. A batch waits for its slowest path, and a path is slower than a
 
 ## Choices
 
+[Direct joins](direct-joins.md) have since replaced the order 3 of this entry, before any release had it.
+
 **Order 3.** In order 2, five paths carry three half-size fragments of every slice. In order 3, none carries more than two. The longest chain of joins stays at 10, but 12 of the
 21 faulty pairs now reach it, and 3 did before. So a quiet batch gains nothing, and for some pairs loses one link delay in each group.
 
