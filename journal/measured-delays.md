@@ -52,7 +52,7 @@ lowered the rate in none. A simulated packet stands for 40 to 250, which rounds 
 | 1,000 | 300 | 2,500; 2,600 | 100% | 25.3; 31.0 s |
 | 400 | 50 to 300 | 1,200; 1,200 | 100% | 17.9; 24.9 s |
 | 200 | 50 to 300 | 450; 440 | 99.4% | 21.1; 26.6 s |
-| 2,400 (ten direct joins) | 50 to 300 | 5,000; 5,000 | 100% | 15.6; 22.8 s |
+| 2,400 | 50 to 300 | 5,000; 5,000 | 100% | 17.0; 22.8 s |
 
 Runs between machines have taken about 5 s longer than the simulator. The long links' rates up to 400 Mbit/s are unchanged, since
 real relays failed above them.
