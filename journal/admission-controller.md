@@ -43,7 +43,7 @@ Single runs of the simulator. "False bandwidth" has links that carry about 2,000
 
 ## Results
 
-One honest member becomes slow beside two stalling ones. At 1,800 tips/s, where the next cascade opens, a third of 3 cores, syncs
+These runs had a rate of 3,600. One honest member becomes slow beside two stalling ones. At 1,800 tips/s, where the next cascade opens, a third of 3 cores, syncs
 of 250 ms and half of a link together cause no refusal and no late tip. Each of them at 3,500 tips/s:
 
 | Slow member | Saved | Slowest from the receipt |
@@ -61,5 +61,7 @@ and the alarm named the disks. The tips in flight took up to 46.8 s.
   with 0.6 cores at 2,857 tips/s gave 34.1 s, and a downlink of 80 Mbit/s at 2,400 gave 45 s.
 - **The dip.** While that backlog drains, the limit is near its floor for 7 to 14 s. With a rate of 5,500, a load of 6,000, `flood` and `stall`, the
   cascade saved 771 to 3,600 tips/s in the periods of 7 s after the first cut, and the slowest tip took 31.5 s.
+- **A smooth limit.** Under a false bandwidth, periods of 10 s still vary by up to 40% with small changes of the constants. With a time
+  constant of 10 s for a rise, the test's run stays within 25% and above 90% of the capacity; with 6 s it kept 87%.
 - **Processors that are far too slow from the start,** with two stalling members: 33 s. No batch has measured them yet.
 - **Members that withhold only their reports** are no slow machines. Nothing shows them before a report is due.

@@ -54,5 +54,6 @@ lowered the rate in none. A simulated packet stands for 40 to 250, which rounds 
 | 200 | 50 to 300 | 450; 440 | 99.4% | 21.1; 26.6 s |
 | 2,400 | 50 to 300 | 5,000; 5,000 | 100% | 17.0; 22.8 s |
 
-Runs between machines have taken about 5 s longer than the simulator. The long links' rates up to 400 Mbit/s are unchanged, since
-real relays failed above them.
+**Real relays did not support these rates.** Between machines whose hosts took 39 to 63% of some processors, under `flood` and `stall`,
+3,500 tips/s took 37.9 s from the receipt with 77% saved, and 2,500 on the worst links 34.3 s with 66% saved. The controller first cut the
+rate 20 s after the first late tips were saved. So the table has 3,060 and 2,006 from 1,000 Mbit/s up, and 85% of the simulated rates below that.

@@ -27,5 +27,5 @@ fn cheaters_that_feign_slowness_and_stall_do_not_lower_the_rate_of_short_links()
 
 #[test]
 fn cheaters_that_feign_short_links_do_not_change_the_rate_of_long_ones() {
-    assert_eq!(measure_rates("[300, 300]", &["feign_fast"]), [2600; 2]);
+    assert_eq!(measure_rates("[300, 300]", &["feign_fast"]), [2000; 2]);
 }

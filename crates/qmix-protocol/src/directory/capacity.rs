@@ -28,13 +28,8 @@ pub const NEAR_LINK_DELAY: Duration = Duration::from_millis(240);
 /// The packets per second at which groups of 7 with `layer_order` 3 keep the deadline under attack. The
 /// columns are the slowest member's Mbit/s, the rate up to [`NEAR_LINK_DELAY`], and the rate at
 /// [`MAX_LINK_DELAY`]. The rate is linear between them. See `journal/measured-delays.md`.
-const RATE_TABLE: [[f64; 3]; 5] = [
-    [100.0, 0.0, 0.0],
-    [200.0, 470.0, 166.0],
-    [400.0, 1250.0, 503.0],
-    [1000.0, 3600.0, 2600.0],
-    [2400.0, 5150.0, 2600.0],
-];
+const RATE_TABLE: [[f64; 3]; 4] =
+    [[100.0, 0.0, 0.0], [200.0, 400.0, 166.0], [400.0, 1060.0, 503.0], [1000.0, 3060.0, 2006.0]];
 
 /// Groups of 4 and earlier orders were measured only at [`MAX_LINK_DELAY`]. They reserve this multiple of the
 /// cover's rate, and their lanes may take this part of the remaining link, of which at most this much counts.
@@ -205,11 +200,11 @@ mod tests {
             })
         };
         let order = Parameters::default().layer_order;
-        assert_eq!([0, 240].map(|ms| list_rates(order, ms)), [[0, 470, 1250, 2425, 3600, 5150]; 2]);
-        assert_eq!(list_rates(order, 270)[4], 3100);
+        assert_eq!([0, 240].map(|ms| list_rates(order, ms)), [[0, 400, 1060, 2060, 3060, 3060]; 2]);
+        assert_eq!(list_rates(order, 270)[4], 2533);
         assert_eq!(
             [300, 900].map(|ms| list_rates(order, ms)),
-            [[0, 166, 503, 1552, 2600, 2600]; 2]
+            [[0, 166, 503, 1255, 2006, 2006]; 2]
         );
         assert_eq!([1, 2].map(|order| list_rates(order, 0)), [[0, 166, 503, 1010, 1010, 1010]; 2]);
     }

@@ -24,7 +24,7 @@ const HORIZON_BATCH_COUNT: u32 = 6;
 const RESTRICTION_SECONDS: f64 = 20.0;
 /// The time constants of the limit. Its first value applies at once.
 const FALL_SECONDS: f64 = 1.0;
-const RISE_SECONDS: f64 = 6.0;
+const RISE_SECONDS: f64 = 10.0;
 const UPDATE_INTERVAL_SECONDS: f64 = 0.2;
 const BISECTION_STEP_COUNT: u32 = 12;
 /// The limit rises toward this multiple of what all lanes may take, and so passes that in a finite time.

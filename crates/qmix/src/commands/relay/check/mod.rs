@@ -173,7 +173,7 @@ mod tests {
         let bandwidth_mbit = 1000.try_into().ok();
         let relay =
             RelayDescriptor { name, identity, peer_address, public_address, bandwidth_mbit };
-        for (rate_override, expected_rate) in [(0, 3600), (1, 4541)] {
+        for (rate_override, expected_rate) in [(0, 3060), (1, 4541)] {
             let parameters =
                 Parameters { admission_rate: 4541, rate_override, ..Parameters::default() };
             let groups = vec![vec![relay.clone(); 7]];
