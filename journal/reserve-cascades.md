@@ -52,3 +52,15 @@ count for at most one nominal rate per cascade, which only bounds the growth in 
 On a development network, the two batches that end an epoch cost a closed cascade's entry member 32 MB of QUIC datagrams, or 0.42 Mbit/s at
 epochs of 10 minutes. Heartbeats take 15 to 23 kbit/s, and the bodies of its reports 15 kbit/s. With headers that is about the limit of
 0.5 Mbit/s, so closed cascades have epochs of 30 minutes. A reseed then takes up to three days.
+
+## Real relays
+
+`docs/reserve.md` has the runs. Both runs of the whole `surge.toml` failed: with `tamper` at 400 tips/s the load generator lagged by 5 and 12 s, and
+the host withheld 11 and 7 cores on average. The run with `stall` had no such wait, and passed. So the aftershock is shown only in the simulation. In
+the second failed run, the backlog lasted until about 175 s, and the first cascade closed 120 s later.
+
+The run with `stall` showed what the model could not. Its cheaters claim to be recovering, which requests batches, so the closed cascades mixed
+cover every 3.5 s.
+
+Four mutations of the rules each failed 3 to 12 of the simulated scenarios: one member's load counts, a minority of the groups acts, a cascade
+accepts before it is advertised, and f members establish contact.
