@@ -60,7 +60,7 @@ the host withheld 11 and 7 cores on average. The run with `stall` had no such wa
 the second failed run, the backlog lasted until about 175 s, and the first cascade closed 120 s later.
 
 The run with `stall` showed what the model could not. Its cheaters claim to be recovering, which requests batches, so the closed cascades mixed
-cover every 3.5 s.
+cover every 3.5 s. Such batches now have a rate limit.
 
 Four mutations of the rules each failed 3 to 12 of the simulated scenarios: one member's load counts, a minority of the groups acts, a cascade
 accepts before it is advertised, and f members establish contact.

@@ -2,6 +2,7 @@
 
 mod completeness;
 mod dispatch;
+mod idle_batches;
 mod load;
 mod objects;
 mod running;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use super::completeness::RequiredBatches;
+use super::idle_batches::IdleBatchLimit;
 use super::load::LoadEstimate;
 use super::watchdog::Watchdog;
 use crate::agreement::{self, Agreement};
@@ -50,6 +51,7 @@ pub struct RunningMember {
     pub peer_blocklist: PeerBlocklist,
     pub catch_up: CatchUp,
     watchdog: Watchdog,
+    idle_batch_limit: IdleBatchLimit,
     pub load: LoadEstimate,
     pub next_retry: Time,
     pub resynchronization_requests: BTreeSet<Peer>,
@@ -135,6 +137,7 @@ impl RunningMember {
             peer_blocklist: PeerBlocklist::default(),
             catch_up: CatchUp::default(),
             watchdog: Watchdog::default(),
+            idle_batch_limit: IdleBatchLimit::default(),
             load: LoadEstimate::default(),
             next_retry: context.now + RETRY_INTERVAL,
             resynchronization_requests: BTreeSet::new(),
@@ -349,8 +352,15 @@ impl RunningMember {
         let body = if batch == BatchNumber::CEREMONY {
             Some(ReportBody::Ceremony)
         } else if let Some(entry) = &mut self.entry {
-            let view = build_entry_view(context, &self.keys, &self.mixer, &self.health);
+            let mut view = build_entry_view(context, &self.keys, &self.mixer, &self.health);
+            let (stage, has_outage) = (self.ledger.entry.stage, view.unavailable.is_some());
+            let cost = IdleBatchLimit::find_cost(context, stage, has_outage);
+            view.is_batch_requested &=
+                cost.is_none_or(|cost| self.idle_batch_limit.is_available(context.now, cost));
             let report = entry.poll_report(context, &view, self.agreement.report_count());
+            if let Some(cost) = cost.filter(|_| view.is_batch_requested && report.is_some()) {
+                self.idle_batch_limit.record_batch(context.now, cost);
+            }
             report.inspect(|_| context.finish_stage(batch, "report")).map(ReportBody::Entry)
         } else {
             self.acceptor.get_certificate(batch).cloned().map(ReportBody::Upstream)
