@@ -47,6 +47,9 @@ packet, also without faults. Connections are what a starved entry machine spends
 
 A hedge at 2.7 s lost because that is the median receipt between machines, and at 300 ms most sources then open three connections. The simulator gives every source the mean delay, so it understates both costs.
 
+**The earlier hedge cost capacity in an overload,** where receipts take longer and duplicates displace tips. At twice the capacity of its links, a cascade saved 87% of that capacity, against over 90% with 3.7 s. So each
+`Overloaded` answer in the health check now delays the hedge by 0.5 s, which restored the 90% in that one run. A cheater that refuses can use this for one such delay. The tables are from before that rule.
+
 ## The signed status
 
 It adds a round trip within the group. With the same scenario and the rate 10% above the load, it raised the median receipt from 2.20 to 2.54 s, partly because only the later build's cheaters delay the status. The slowest tip took

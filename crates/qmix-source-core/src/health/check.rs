@@ -221,11 +221,14 @@ impl<'a> HealthCheck<'a> {
         let index = (0..voters.len()).min_by_key(|&index| rank_offer(&voters[index].1));
         let (member, offer) = voters.remove(index.expect("there is a voter"));
         let other_voters = voters.into_iter().map(|(member, offer)| (member, offer.connection));
+        // A busy cascade gives its receipts later, and duplicates would take the place of other tips.
+        let overload_count = self.failures.select_members(HealthFailure::is_overload).len();
+        let allowance = self.source.timing.post_hedge_delay / 8 * overload_count as u32;
         let route = Route {
             gateway: Some((member, offer.connection)),
             other_voters: other_voters.collect(),
             suspects: self.suspects,
-            start_time: self.start_time,
+            start_time: self.start_time + allowance,
             is_replacement: false,
             needs_stamps: self.overload_policy == OverloadPolicy::UseStamps,
         };

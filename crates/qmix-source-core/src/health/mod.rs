@@ -63,6 +63,7 @@ pub(crate) struct Route {
     pub other_voters: Vec<(MemberIndex, Connection)>,
     /// Members that failed, or gave no answer within `health_hedge_delay`.
     pub suspects: MemberSet,
+    /// The time from which `hedge_budget` counts.
     pub start_time: Time,
     /// The packet replaces one that missed its epoch.
     pub is_replacement: bool,

@@ -132,7 +132,7 @@ fn member_that_has_refused_does_not_narrow_the_hedge() {
     let faults = [Behavior::Overloaded, Behavior::Censor, Behavior::Censor];
     let mut driver = start_tip(0, &faults, MAILBOX);
     driver.finish_task().unwrap();
-    assert_eq!(driver.list_post_times(), [702, 3400, 3400]);
+    assert_eq!(driver.list_post_times(), [702, 3900, 3900]);
 }
 
 #[test]
