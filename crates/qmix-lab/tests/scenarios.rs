@@ -69,9 +69,8 @@ fn smoke_scenario_passes_and_its_history_checks() {
     for field in ["invalid_packet_count", "resubmission_count", "relay_cpu_seconds_per_tip"] {
         assert!(report[field].as_f64().unwrap() > 0.0, "{field}");
     }
-    // `source send` asks f+1 members.
-    let fault_count = Scenario::load(&scenario).unwrap().topology.fault_count();
-    assert!(report["connections_per_tip"].as_f64().unwrap() >= (fault_count + 1) as f64);
+    // `source send` asks one gateway for the signed status, and others if that one has crashed.
+    assert!(report["connections_per_tip"].as_f64().unwrap() > 1.0);
     assert_eq!(report["light_clients"], false);
     assert_eq!(report["downloads"]["sharing_newsroom_count"], 0);
     assert!(report["admission_rate"].as_u64().unwrap() > 0);
