@@ -8,8 +8,7 @@ backup gateways, and an earlier or wider hedge.
 ## Method
 
 The timed simulator, with one group, 42 s of 2,000 tips/s, epochs of 20 s, 1 Gbit/s and `--scale 250`. Each row is 21 runs, one for each faulty pair, of 336 sources each.
-A cheating gateway discards packets, and delays every third status until just before the hedge. A cell has the mean of the runs' slowest tips, and the worst. The script and the switches are in commit 545518cd,
-on the branch `experiment/hedge-sweep`.
+A cheating gateway discards packets, and delays every third status until just before the hedge. A cell has the mean of the runs' slowest tips, and the worst. The switches were in a throwaway build.
 
 At this scale a lane's burst is four simulated packets. So an `admission_rate` 10% above the load exaggerates refusals, and one 30% above has almost none. The tables have both.
 

@@ -97,10 +97,15 @@ fn no_mutant_of_a_reply_file_is_accepted() {
     let sample = ReplyFile { certificate: Certificate { statement, signature }, replies }.encode();
     let (log, mut mutator) = (ReplyLog::new(committee.into()), Mutator::new(0));
     let load = |bytes: &[u8]| log.clone().insert_file(ReplyFile::decode(bytes)?.into());
-    assert_eq!(load(&sample), Ok(()));
+    // An exit of release 0.4 stores the same tagged reply in version 1.
+    let released_sample = [&sample[..7], &[1], &sample[8..]].concat();
+    assert_eq!((sample[7], load(&sample), load(&released_sample)), (2, Ok(()), Ok(())));
     for round in scale_rounds(1000) {
         let mutant = mutator.mutate_bytes(&sample);
-        assert!(mutant == sample || load(&mutant).is_err(), "round {round}");
+        assert!(
+            mutant == sample || mutant == released_sample || load(&mutant).is_err(),
+            "round {round}"
+        );
     }
 }
 

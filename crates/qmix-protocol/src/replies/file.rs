@@ -82,6 +82,8 @@ impl ReplyFile {
     pub fn decode(bytes: &[u8]) -> Result<Self, ReplyFileError> {
         let body = bytes.strip_prefix(MAGIC_NUMBER);
         match body.and_then(|body| borsh::from_slice::<(u8, Self)>(body).ok()) {
+            // Exits of release 0.4 take a tag for a part of the time, and store it in version 1.
+            Some((1, file)) => Ok(file),
             Some((version, file)) if version == file.compute_format_version() => Ok(file),
             _ => Err(ReplyFileError::Malformed),
         }

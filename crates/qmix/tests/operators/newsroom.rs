@@ -281,9 +281,15 @@ fn fetch_prints_each_tip_once_and_the_log_keeps_none() {
     let mut killed = Process(start_fetch("fetch"));
     killed.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
     killed.0.kill().unwrap();
-    let (before, after) = (read_bodies(&mut killed), parse_bodies(&newsroom.run_fetch().stdout));
+    let (before, output) = (read_bodies(&mut killed), newsroom.run_fetch().stdout);
+    let after = parse_bodies(&output);
     assert!(bodies.starts_with(&before) && bodies.ends_with(&after) && !after.is_empty());
-    assert!((200..=201).contains(&(before.len() + after.len())));
+    let repeat_count = (before.len() + after.len()).checked_sub(200).expect("no tip is missing");
+    let text = String::from_utf8(output).unwrap();
+    let marked_records = text.split("An earlier fetch may have printed the next tip").skip(1);
+    let marked =
+        Vec::from_iter(marked_records.map(|record| parse_bodies(record.as_bytes()).remove(0)));
+    assert!(marked.starts_with(&after[..repeat_count]), "a repeated tip has no mark");
 
     // No other command opens the inbox here, because that would truncate the log too.
     let _server = newsroom.start_server();
