@@ -204,3 +204,39 @@ busiest functions of each machine. Two full lanes and the cover make a tip about
 | TLS, HTTP and the clients' requests | 180 | 22 | 106 |
 | The member's state machine | 27 | 26 | 23 |
 | In all | 601 | 489 | 468 |
+
+## With the controller and measured delays
+
+5edaffcb has nine direct joins, the flooders' request budgets and the controller, and a first rate table of 3,600 and 2,600.
+a13a483e has the final table and an earlier first cut. All runs had `flood` with `stall`, and none lost or repeated a tip. Rows with one
+letter ran on the same machines. Some machines of B had no AVX-512.
+
+| Machines | Build | Links | Tips/s | Saved | Submission to inbox: half / last | Last from the receipt | Slowest member's group; what its host took | Most that any relay's host took |
+|---|---|---|---|---|---|---|---|---|
+| A | 5edaffcb | Ordinary | 3,000 | **99.4%** | 21.0 / 28.5 s | 23.1 s | Middle; 17% | 62% |
+| A | 5edaffcb | Ordinary | 3,500 | **77%** | 26.3 / **42.0 s** | **37.9 s** | Middle; 42% | 63% |
+| A | 5edaffcb | Worst | 2,500 | **66%** | 26.6 / 38.3 s | **34.3 s** | Middle; 39% | 39% |
+| B | 5edaffcb | Worst | 1,967 | **54%** | 39.1 / 54.2 s | **45.3 s** | Exit; 25% | 25% |
+| C | a13a483e | Worst | 1,967 | **61%** | 26.2 / 36.8 s | **31.8 s** | Entry; 53% | 53% |
+| C | The same, without coded downloads and without shares that follow the load | Worst | 1,967 | **50%** | 32.1 / 43.9 s | **39.1 s** | Exit; 56% | 56% |
+
+| Critical path, mean seconds, in the same order | Total | Link delay | Waiting for the link | Computing | Waiting for a core | Disk | Timers | Unexplained |
+|---|---|---|---|---|---|---|---|---|
+| Ordinary, 3,000 | 13.72 | 6.15 | 4.33 | 0.77 | 2.09 | 0.08 | 0.29 | 0.00 |
+| Ordinary, 3,500 | 17.09 | 5.70 | 6.74 | 0.84 | 3.52 | 0.10 | 0.17 | 0.00 |
+| Worst, 2,500 | 19.94 | 12.39 | 4.10 | 0.69 | 2.06 | 0.13 | 0.55 | 0.02 |
+| Worst, B | 25.25 | 14.24 | 5.21 | 0.61 | 1.97 | 0.16 | 0.57 | 2.50 |
+| Worst, C | 18.59 | 11.10 | 3.69 | 0.67 | 1.94 | 0.08 | 0.31 | 0.79 |
+| Worst, C, without the two | 21.14 | 9.32 | 5.06 | 0.52 | 2.77 | 0.06 | 0.85 | 2.55 |
+
+**Choice.** The default is 3,060 on ordinary links. The simulator supports 3,500, and real relays do not.
+
+**No run of these builds has passed on the worst links.** ddf990cd passed there at 1,980, with hosts that took at most 23%. Each failed run had
+an honest member that waited 0.7 to 2 s per batch for a core, in the group that fell behind. So a starved machine may explain all four, but
+**a regression is not ruled out**: ddf990cd did not run on the same machines. That comparison comes next, with a fixed `slow_processor` instead of the hosts' chance.
+
+I suspected the coded downloads and the load's shares. The last row does not confirm that, and cannot refute it, because another
+machine was starved than in the row before it.
+
+The controller does not keep the deadline at such an onset. In those runs, it first cut the rate 10 to 25 s after the first late tips had been saved, and then
+cut it to about half of the load or less.
