@@ -82,3 +82,73 @@ The slowest member was relay-3-0-3, on machine 129. It held each batch for 3.57 
 - Admission was slow in both directions. Cascades 0 to 2 admitted tips for 15 to 25 s after a stage had slowed, then refused all for 20 to 30 s, and
   then stayed far below their capacity: cascade 0 saved 1,350 tips/s at a latency of 20 s.
 - The trace recorded only every second batch. The 17 s without an explanation are probably waits behind the other batches.
+
+## At the default rate (85f0080b)
+
+The whole scenario, with direct joins, the signed status, coded downloads and the controller. The rate was the default of 3,060.
+
+**It failed: 157,185 tips (2.5%) took over 30 s from their submission, and the slowest 61.9 s.** Of 6,200,804 tips, all but two were saved, and none was lost, repeated or altered.
+
+| Seconds of a tip | Half | 90% | 99% | Last | Limit |
+|---|---|---|---|---|---|
+| from submission to receipt | 3.0 | 5.1 | 7.9 | 29.3 | 1.7 |
+| from receipt to inbox | 16.6 | 22.2 | 29.0 | 52.2 | 8.0 |
+| in all | 20.0 | 26.1 | 33.0 | 61.9 | 9.7 |
+
+| Seconds from a batch's first report until an honest member had | Half | 90% | 99% | Last | Limit |
+|---|---|---|---|---|---|
+| entry decision | 1.1 | 1.8 | 4.0 | 29.3 | 0.9 |
+| entry layers | 4.6 | 8.0 | 10.6 | 13.2 | 2.2 |
+| entry certificate | 5.2 | 9.5 | 75.9 | 139.9 | 2.5 |
+| middle decision | 7.0 | 10.8 | 14.0 | 16.9 | 3.4 |
+| middle layers | 9.0 | 13.0 | 16.8 | 19.7 | 3.7 |
+| middle certificate | 9.6 | 13.8 | 34.4 | 59.1 | 4.0 |
+| exit decision | 11.4 | 15.5 | 19.4 | 23.6 | 5.1 |
+| exit layers | 13.2 | 17.9 | 21.7 | 23.9 | 5.5 |
+| exit certificate | 14.2 | 19.3 | 37.7 | 59.9 | 5.9 |
+
+The limits are for the median, with instant machines and unlimited bandwidth. That of a batch is the link delay on its measured critical path. A receipt takes 4 delays, whose mean is 171 ms, and a tip waits for half of the batch interval of 3.5 s. A source adds 6 such delays, and a newsroom 2.
+
+| Share of a relay machine (147 in all) | Mean | 90th percentile | Highest |
+|---|---|---|---|
+| Relays computing | 21% | 29% | 38% |
+| Other work | 11% | 16% | 21% |
+| Taken by the host | 12% | 27% | 60% |
+| Waiting for the disk | 0% | 1% | 1% |
+| Idle | 56% | 76% | 88% |
+| Sending, of its relays' bandwidth | 32% | 47% | 58% |
+
+| Critical path of 686 of 687 batches, mean s | Total | Link delay | Waiting for the link | Computing | Waiting for a core | Disk | Timers | Unexplained |
+|---|---|---|---|---|---|---|---|---|
+| entry | 5.40 | 2.18 | 1.37 | 0.27 | 1.32 | 0.02 | 0.22 | 0.01 |
+| middle | 4.10 | 1.62 | 1.48 | 0.24 | 0.66 | 0.00 | 0.04 | 0.05 |
+| exit | 4.74 | 1.98 | 1.46 | 0.32 | 0.80 | 0.08 | 0.04 | 0.06 |
+| all | 14.23 | 5.78 | 4.31 | 0.83 | 2.78 | 0.10 | 0.30 | 0.13 |
+| all, in the slowest tenth of the batches | 20.62 | 6.89 | 6.48 | 1.19 | 5.30 | 0.18 | 0.32 | 0.27 |
+| all, in the slowest: batch 10 of cascade 6 | 24.54 | 7.87 | 6.13 | 1.09 | 8.70 | 0.21 | 0.54 | 0.00 |
+
+| Critical path of cascade | Half | Last | Slowest member | Its seconds per batch | Of those, for a core | Taken by its host |
+|---|---|---|---|---|---|---|
+| 0 | 18.1 | 24.3 | relay-0-2-3 | 1.32 | 0.72 | 27% |
+| 1 | 15.4 | 20.9 | relay-1-0-5 | 1.10 | 0.64 | 38% |
+| 2 | 16.6 | 22.7 | relay-2-0-5 | 2.56 | 1.79 | 60% |
+| 3 | 13.8 | 18.8 | relay-3-0-0 | 1.06 | 0.44 | 27% |
+| 4 | 12.3 | 20.4 | relay-4-2-6 | 0.56 | 0.17 | 24% |
+| 5 | 10.7 | 14.5 | relay-5-2-0 | 0.61 | 0.27 | 29% |
+| 6 | 14.8 | 24.5 | relay-6-0-5 | 1.64 | 0.94 | 39% |
+
+The slowest member was relay-2-0-5, on machine 2. It held each batch for 2.56 s, and the median member for 0.39 s: 0.67 s for its links, 0.06 s computing, 1.79 s for a core and 0.03 s for its disk. Its host took 60% of the machine's processor time.
+
+**A client machine was starved, so the tips' times may not be the network's** (22 findings): machine 147: steal_percent reached 61, from 10 s on; machine 147: lag_ms reached 1271, from 10 s on; machine 154: steal_percent reached 52, from 250 s on; machine 156: steal_percent reached 70, from 40 s on; machine 157: steal_percent reached 51, from 100 s on.
+
+**What stands in the way.**
+
+- The batches were on time: the slowest reached half of its honest exit members in 24.5 s, against 44.5 s before. The machines were others, with about the same loss to their hosts.
+- **The download is now the longest tail.** A tip took up to 52 s from its receipt, so over 20 s passed outside its batch's path. The worst times were of tips submitted from 220 to 260 s, around the rollback.
+  The cause is not known. The wait for a fifth shard, a rolled-back exit member and a starved newsroom machine are the candidates, and the trace does not cover that leg.
+- **Sources wait in refusals.** The slowest receipt took 29 s, and over 20 s in most periods of 4 s from 40 s on, which is the time for which a refused source tries other cascades. 1% took over 7.9 s.
+  Seven cascades have only 7% of headroom at the default rate, before the controller limits any.
+- In the slowest tenth of the batches, waiting for a core took 5.3 s, and for links 6.5 s.
+- The lab still cannot separate the tips of starved client machines from the others.
+
+The rows for certificates include members that caught up after a crash.
