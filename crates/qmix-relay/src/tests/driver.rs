@@ -212,9 +212,14 @@ async fn request_gets_its_response_or_a_default_at_shutdown() {
     let count_requests = || probe.count_inputs(|input| matches!(input, Input::Request { .. }));
     let answered = start_query();
     wait_until("the first request", || count_requests() == 1).await;
-    let Some(Input::Request { id, .. }) = probe.inputs.lock().pop() else { panic!("no request") };
+    // Other inputs, such as the open set, can follow the request.
+    let first_id = probe.inputs.lock().iter().find_map(|input| match input {
+        Input::Request { id, .. } => Some(*id),
+        _ => None,
+    });
+    let id = first_id.unwrap();
     let unanswered = start_query();
-    wait_until("the second request", || count_requests() == 1).await;
+    wait_until("the second request", || count_requests() == 2).await;
     probe.queue_poll([Action::Respond {
         id,
         response: Response::Inclusion(InclusionResponse::Unknown),
