@@ -133,6 +133,16 @@ def test_submission_to_a_stopped_program_is_reported_as_not_sent(
     expect(page.locator("#unanswered-notice")).to_be_hidden()
 
 
+def test_form_takes_input_before_the_first_status(
+    page: Page, devnet: Devnet, tmp_path: Path
+) -> None:
+    """The context's fixture fails the test on a script error."""
+    page.route("**/api/tips", lambda _: None)
+    with run_source_until_killed(page, "--config", devnet.config, "--outbox", tmp_path):
+        page.get_by_label("Let the newsroom answer me").uncheck()
+        expect(page.locator("#unanswered-notice")).to_be_hidden()
+
+
 def test_tip_whose_receipt_the_page_has_not_seen_stays_listed(
     page: Page, devnet: Devnet, start_server: StartServer, tmp_path: Path
 ) -> None:

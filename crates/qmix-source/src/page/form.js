@@ -195,7 +195,7 @@ function renderUnansweredSubmission() {
   const runId = isSubmitting ? null : findSubmission(getVisibleDraft())?.unansweredRunId ?? null;
   let text = `${PROGRAM_CAPITALIZED} did not answer, so it may or may not have your tip. Keep this tab open. It looks for the tip once ${PROGRAM} runs again.`;
   if (!isStopped) {
-    text = runId === latestStatus.run_id
+    text = runId === latestStatus?.run_id
       ? "The program did not answer, and does not list your tip yet. If you send it again unchanged, it still leaves only once."
       : `${PROGRAM_CAPITALIZED} stopped before it answered, and does not list your tip. Either it never stored the tip, or a run that this tab did not see has sent it. ` +
         `${describeRepetition()} But a tip that leaves twice could help it to identify you.`;
