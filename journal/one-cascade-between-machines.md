@@ -240,3 +240,9 @@ machine was starved than in the row before it.
 
 The controller does not keep the deadline at such an onset. In those runs, it first cut the rate 10 to 25 s after the first late tips had been saved, and then
 cut it to about half of the load or less.
+
+## Is the miss on the worst links a regression?
+
+The build before direct joins and the controller (3ade19e5) alternates with the one after them (85f0080b) on the same machines.
+One machine cannot answer this, since it saturates at that load. The same machines then run `reserve/surge.toml`, which
+failed twice on one busy machine.
