@@ -246,3 +246,18 @@ cut it to about half of the load or less.
 The build before direct joins and the controller (3ade19e5) alternates with the one after them (85f0080b) on the same machines.
 One machine cannot answer this, since it saturates at that load. The same machines then run `reserve/surge.toml`, which
 failed twice on one busy machine.
+
+All four runs offered 1,967 tips/s under `flood` with `stall`, on the worst links.
+
+| In order | Saved | Batch's path: mean / slowest | Last from the receipt | Not arrived 35 s after the load | Most that a relay's host took |
+|---|---|---|---|---|---|
+| 3ade19e5 | 100% | 18.0 / 24.2 s | 27.2 s | 0 | 43% |
+| 85f0080b | **72%** | 17.2 / 25.2 s | 29.2 s | 0 | 56% |
+| 3ade19e5 | 100% | 17.7 / 23.0 s | **38.2 s** | **3,157** | 37% |
+| 85f0080b | 100% | 16.9 / 22.8 s | **64.0 s** | **680** | 28% |
+
+The batches are no slower than before. The runs showed two other faults:
+
+- **The controller is a regression.** In the second run it refused nearly everything from 48 to 56 s, and over half afterwards, although no tip was late.
+- **Downloads get stuck, in both builds.** In the last two runs, single batches reached some mailboxes 30 to 100 s late or not within the run,
+  while later ones arrived. Those runs had the shortest setup, so newsrooms may have had to catch up.
