@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Instant;
 
 use qmix_crypto::Digest;
-use qmix_lab::report::{DelayModel, Report, ViolationKind};
+use qmix_lab::report::{DelayModel, MachineRow, Report, ViolationKind};
 use qmix_lab::runner::machines::{Machine, MachinesFile, Placement, Role};
 use qmix_lab::runner::merge::merge_histories;
 use qmix_lab::runner::record::{Header, Record, Recorder, TABLE_INTERVAL, get_history_path};
@@ -39,7 +39,12 @@ impl Run {
             role: if index < relay_machine_count { Role::Relays } else { Role::Clients },
         };
         let machines = (0..machine_count).map(build_machine).collect();
-        let file = MachinesFile { delay_model: DelayModel::Packet, first_port: None, machines };
+        let file = MachinesFile {
+            delay_model: DelayModel::Packet,
+            first_port: None,
+            keepalive_seconds: None,
+            machines,
+        };
         let placement = Placement::place_on_machines(&scenario, &file).unwrap();
         let (workload, directory) = (Workload::new(&scenario), TempDir::new().unwrap());
         Self { scenario, placement, workload, directory }
@@ -56,7 +61,16 @@ impl Run {
     }
 
     /// Every tip has a receipt after 1 to 3.5 s. `draw_delay` returns its delivery's delay in seconds.
-    fn write_histories(&self, mut draw_delay: impl FnMut(&PlannedTip) -> Option<f64>) {
+    fn write_histories(&self, draw_delay: impl FnMut(&PlannedTip) -> Option<f64>) {
+        self.write_histories_with(draw_delay, |_| Vec::new());
+    }
+
+    /// `list_records` returns further records for a machine.
+    fn write_histories_with(
+        &self,
+        mut draw_delay: impl FnMut(&PlannedTip) -> Option<f64>,
+        list_records: impl Fn(usize) -> Vec<Record>,
+    ) {
         let mut rng = derive_rng(1, "rows");
         let mut rows = vec![[Vec::new(), Vec::new()]; self.placement.machine_count];
         for tip in self.iter_tips() {
@@ -89,6 +103,7 @@ impl Run {
                     recorder.record(wrap(Table::encode(rows.into())));
                 }
             }
+            list_records(machine).into_iter().for_each(|record| recorder.record(record));
             recorder.record(Record::End);
             writer.join().unwrap().unwrap();
         }
@@ -171,6 +186,58 @@ fn third_dead_member_lifts_the_deadline_only_from_its_declared_time() {
         assert_eq!(list_violations(&run.merge_histories(failures))[0].0, ViolationKind::Late);
     }
     assert!(run.merge_histories(&["0=0", "1=0", "2=50"]).passed);
+}
+
+#[test]
+fn phases_are_judged_separately_and_again_without_starved_clients() {
+    let phases = "phases = [{ name = 'late', at_seconds = 50 }]\n[expectations]";
+    let run = Run::new(&SCENARIO.replace("[expectations]", phases), 7, 14);
+    let is_late = |tip: &PlannedTip| run.get_machines(tip)[1] == CLIENT && tip.time_ms >= 90_000;
+    let list_records = |machine| {
+        let row = MachineRow { second: 95, cpu_percent: 99.0, ..MachineRow::default() };
+        Vec::from_iter(
+            (machine == CLIENT).then(|| Record::MachineUsage { role: "clients".into(), row }),
+        )
+    };
+    run.write_histories_with(|tip| Some(if is_late(tip) { 40.0 } else { 10.0 }), list_records);
+    let report = run.merge_histories(&[]);
+    let count_tips =
+        |predicate: &dyn Fn(&PlannedTip) -> bool| run.iter_tips().filter(predicate).count() as u64;
+    assert_eq!(list_violations(&report), [(ViolationKind::Late, count_tips(&is_late))]);
+    let [first, second] = &report.phases.0[..] else { panic!("{report}") };
+    assert!(first.all.passed && !second.all.passed && second.healthy_clients.passed, "{report}");
+    assert_eq!(first.healthy_clients.offered, count_tips(&|tip| tip.time_ms < 50_000));
+    assert_eq!(second.all.late, count_tips(&is_late));
+    // Punctual tips of the starved machine are left out too.
+    let is_starved =
+        |tip: &PlannedTip| run.get_machines(tip).contains(&CLIENT) && tip.time_ms >= 60_000;
+    assert_eq!(second.all.offered - second.healthy_clients.offered, count_tips(&is_starved));
+}
+
+#[test]
+fn time_table_leaves_out_what_a_resumed_member_catches_up_on() {
+    let run = Run::new(SCENARIO, 7, 14);
+    let (batch, epoch, digest) = (BatchNumber(2), Epoch(0), Digest::default());
+    let list_records = |machine, is_resumed: bool| {
+        let relays = run.placement.list_relays(machine).into_iter();
+        let certified = Event::Certified { batch, epoch, packet_count: 1000, digest };
+        let events = [
+            (1000, Event::Reported { batch }),
+            (if machine == 0 { 61_000 } else { 6000 }, certified),
+        ];
+        let records = relays.flat_map(|relay| {
+            events.clone().map(|(time_ms, event)| Record::Event { relay, time_ms, event })
+        });
+        records
+            .chain((is_resumed && machine == 0).then_some(Record::Resumed { time_ms: 50_000 }))
+            .collect()
+    };
+    for (is_resumed, expected_seconds) in [(false, 60.0), (true, 5.0)] {
+        run.write_histories_with(|_| Some(10.0), |machine| list_records(machine, is_resumed));
+        let table = run.merge_histories(&[]).time_table.unwrap();
+        assert_eq!(table.batch_phases[0].seconds.max, expected_seconds);
+        (0..14).for_each(|machine| run.remove_history(machine));
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! What every machine derives from a scenario, and the encoding of what it cannot derive.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
 
 use qmix::devnet::RelayId;
 use qmix_lab::report::DelayModel;
@@ -75,6 +76,8 @@ fn invalid_scenario_names_the_value() {
         (format!("{rate}{}", format_link("'all'", "[7]", 200)), "member 7"),
         (format!("{rate}topology.group_size = 10"), "group_size 10"),
         (format!("{rate}{}", format_fault(1, "[7]", "kill")), "member 7"),
+        (format!("{rate}{}", format_fault(1, "['site:7']", "kill")), "member 7"),
+        (format!("{rate}phases = [{{ name = 'a', at_seconds = 100 }}]"), "at_seconds [100]"),
         (format!("{rate}{}", format_fault(100, "[0]", "kill")), "at_seconds 100"),
         (format!("{rate}{}external = true", format_fault(1, "[0]", "pause")), "external needs"),
         (format!("{rate}{}", format_fault(1, "['first']", "kill")), "first"),
@@ -125,6 +128,7 @@ fn placement_separates_each_group_and_balances_machines() {
     let build_file = |site_count: usize| MachinesFile {
         delay_model: DelayModel::Packet,
         first_port: None,
+        keepalive_seconds: None,
         machines: (0..60)
             .map(|index| Machine {
                 address: format!("127.0.1.{index}"),
@@ -144,6 +148,67 @@ fn placement_separates_each_group_and_balances_machines() {
     assert_eq!(placement.spec.links, None);
     let error = Placement::place_on_machines(&scenario, &build_file(6)).err().unwrap();
     assert!(error.to_string().contains("at 6 sites"), "{error}");
+}
+
+/// Seven sites of 108 relay machines each, and then 244 client machines.
+fn place_stand_in() -> (Scenario, Placement) {
+    let scenario = Scenario::parse(include_str!("../../../scenarios/scale/stand-in.toml")).unwrap();
+    let build_machine = |index: usize| Machine {
+        address: format!("127.0.{}.{}", index / 250, 1 + index % 250),
+        site: format!("site-{}", (index / 108).min(7)),
+        role: if index < 756 { Role::Relays } else { Role::Clients },
+    };
+    let file = MachinesFile {
+        delay_model: DelayModel::Packet,
+        first_port: None,
+        keepalive_seconds: NonZeroU32::new(15),
+        machines: (0..1000).map(build_machine).collect(),
+    };
+    let placement = Placement::place_on_machines(&scenario, &file).unwrap();
+    (scenario, placement)
+}
+
+#[test]
+fn stand_in_has_two_faulty_members_in_each_group_and_one_at_the_last_site() {
+    let (scenario, placement) = place_stand_in();
+    let (plan, mut faulty_sites) =
+        (FaultPlan::new(&scenario, false), BTreeMap::<_, BTreeSet<_>>::new());
+    for (&relay, machine) in &placement.relay_machines {
+        let has_fault =
+            |index| plan.resolve_targets(relay, index).members.contains(MemberIndex(relay.member));
+        if (0..scenario.faults.len()).any(has_fault) {
+            faulty_sites.entry((relay.cascade, relay.group)).or_default().insert(machine / 108);
+        }
+    }
+    assert_eq!(faulty_sites.len(), 144);
+    assert!(faulty_sites.values().all(|sites| sites.len() == 2 && sites.contains(&6)));
+    assert!((0..48).all(|cascade| scenario.list_outages(cascade).is_empty()));
+    assert!(
+        48 * scenario.compute_expected_rate() >= 60_000,
+        "{}",
+        scenario.compute_expected_rate()
+    );
+}
+
+#[test]
+fn shared_machine_gets_a_middle_relay_of_another_cascade() {
+    let (_, placement) = place_stand_in();
+    for machine in 0..756 {
+        match placement.list_relays(machine)[..] {
+            [_] => {}
+            [a, b] => assert!(a.cascade != b.cascade && (a.group == 1 || b.group == 1)),
+            ref relays => panic!("machine {machine} has the relays {relays:?}"),
+        }
+    }
+}
+
+#[test]
+fn keepalives_connect_clients_and_entry_relays_with_what_they_contact() {
+    let (_, placement) = place_stand_in();
+    let keepalive = placement.keepalive.as_ref().unwrap();
+    // Each site has 48 entry machines, 48 exit machines and 12 with only middle relays.
+    let counts = [0, 48, 96, 999].map(|machine| keepalive.list_peers(machine).len());
+    assert_eq!(counts, [244 + 335, 244, 0, 672]);
 }
 
 #[test]

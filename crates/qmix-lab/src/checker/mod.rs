@@ -2,6 +2,7 @@
 
 mod batches;
 mod expectations;
+mod phases;
 pub mod resources;
 mod summary;
 
@@ -42,6 +43,7 @@ struct TipState {
     is_altered: bool,
     is_from_busiest_source: bool,
     is_for_offline_mailbox: bool,
+    has_starved_client: bool,
     failed_observer: Option<Observer>,
 }
 
@@ -99,6 +101,11 @@ impl<'a> Checker<'a> {
         let page = (self.pages.entry(tip / PAGE_TIP_COUNT))
             .or_insert_with(|| vec![TipState::default(); PAGE_TIP_COUNT as usize]);
         &mut page[(tip % PAGE_TIP_COUNT) as usize]
+    }
+
+    /// Leaves `tip` out of the figures for healthy client machines. It still gets every check.
+    pub fn mark_starved_client(&mut self, tip: u64) {
+        self.get_tip(tip).has_starved_client = true;
     }
 
     pub fn handle_event(&mut self, event: &Event) {

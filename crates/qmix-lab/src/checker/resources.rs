@@ -1,6 +1,7 @@
 //! Summaries of resource use: the load of each machine, and growth in the relays.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use crate::report::{MachineRow, Measurements, Percentiles, ResourceRow, ResourceTrend};
 
@@ -54,25 +55,36 @@ fn iter_windows(rows: &[MachineRow]) -> impl Iterator<Item = MachineRow> {
         .map(summarize_window)
 }
 
+/// A field's name, its limit on a client machine, and its accessor.
+type Limit = (&'static str, f32, fn(&MachineRow) -> f32);
+
+const CLIENT_LIMITS: [Limit; 6] = [
+    ("cpu_percent", MAX_USE_PERCENT, |row| row.cpu_percent),
+    ("steal_percent", MAX_STEAL_PERCENT, |row| row.steal_percent),
+    ("memory_percent", MAX_USE_PERCENT, |row| row.memory_percent),
+    ("open_file_percent", MAX_USE_PERCENT, |row| row.open_file_percent),
+    ("dropped_packet_percent", MAX_DROPPED_PACKET_PERCENT, |row| row.dropped_packet_percent),
+    ("lag_ms", MAX_LAG_MS as f32, |row| row.lag_ms as f32),
+];
+
 /// Describes each limit that client `machine` reached in `rows`, which ascend in time.
 pub fn list_overloads(machine: usize, rows: &[MachineRow]) -> Vec<String> {
-    let describe_overload = |name: &str, limit: f32, field: fn(&MachineRow) -> f32| {
+    let describe_overload = |(name, limit, field): Limit| {
         let mut windows = iter_windows(rows).filter(|row| field(row) >= limit).peekable();
         let second = windows.peek()?.second;
         let maximum = windows.map(|row| field(&row)).fold(0.0, f32::max);
         Some(format!("machine {machine}: {name} reached {maximum:.0}, from {second} s on"))
     };
-    let overloads = [
-        describe_overload("cpu_percent", MAX_USE_PERCENT, |row| row.cpu_percent),
-        describe_overload("steal_percent", MAX_STEAL_PERCENT, |row| row.steal_percent),
-        describe_overload("memory_percent", MAX_USE_PERCENT, |row| row.memory_percent),
-        describe_overload("open_file_percent", MAX_USE_PERCENT, |row| row.open_file_percent),
-        describe_overload("dropped_packet_percent", MAX_DROPPED_PACKET_PERCENT, |row| {
-            row.dropped_packet_percent
-        }),
-        describe_overload("lag_ms", MAX_LAG_MS as f32, |row| row.lag_ms as f32),
-    ];
-    overloads.into_iter().flatten().collect()
+    CLIENT_LIMITS.into_iter().filter_map(describe_overload).collect()
+}
+
+/// Returns the seconds of each window of `rows` in which a client machine would be at a limit. A task's
+/// lag extends its window.
+pub fn list_overloaded_windows(rows: &[MachineRow]) -> Vec<Range<u32>> {
+    let is_overloaded =
+        |row: &MachineRow| CLIENT_LIMITS.iter().any(|(_, limit, field)| field(row) >= *limit);
+    let get_seconds = |row: MachineRow| row.second..row.second + WINDOW_SECONDS + row.lag_ms / 1000;
+    iter_windows(rows).filter(is_overloaded).map(get_seconds).collect()
 }
 
 /// Returns the maximums of the `rows` of each second, in ascending order.

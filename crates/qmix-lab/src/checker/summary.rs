@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::batches::{Batches, EntryBatches};
+use super::phases::{Phases, Timeliness};
 use super::{TipState, Violations};
 use crate::history::Observer;
 use crate::report::{Percentiles, Report, TimelineRow, TipCounts, ViolationKind};
@@ -19,6 +20,7 @@ pub(super) struct Summary<'a> {
     planned_tip_count: u64,
     outage_tip_count: u64,
     seconds: BTreeMap<u32, Second>,
+    phases: Phases<'a>,
     delivery_latencies: Vec<f32>,
     busiest_source_latencies: Vec<f32>,
     other_source_latencies: Vec<f32>,
@@ -46,6 +48,7 @@ impl<'a> Summary<'a> {
             planned_tip_count: 0,
             outage_tip_count: 0,
             seconds: BTreeMap::new(),
+            phases: Phases::new(scenario),
             delivery_latencies: Vec::new(),
             busiest_source_latencies: Vec::new(),
             other_source_latencies: Vec::new(),
@@ -94,16 +97,21 @@ impl<'a> Summary<'a> {
         }
         self.tips.offered += 1;
         self.get_second(state.submit_time).offered += 1;
-        if state.is_saved {
-            self.check_saved_tip(tip, state, violations);
-        } else if state.is_refused {
+        let timeliness = state.is_saved.then(|| self.check_saved_tip(tip, state, violations));
+        self.phases.add_tip(state, timeliness);
+        if state.is_refused && !state.is_saved {
             self.tips.refused += 1;
-        } else {
+        } else if !state.is_saved {
             self.tips.pending += 1;
         }
     }
 
-    fn check_saved_tip(&mut self, tip: u64, state: &TipState, violations: &mut Violations) {
+    fn check_saved_tip(
+        &mut self,
+        tip: u64,
+        state: &TipState,
+        violations: &mut Violations,
+    ) -> Timeliness {
         let TipState { submit_time, receipt_time, delivery_time, position, .. } = *state;
         let name =
             || format!("tip {tip}, saved at {receipt_time} s in cascade {},", position.cascade);
@@ -116,15 +124,15 @@ impl<'a> Summary<'a> {
             });
         }
         if state.failed_observer.is_some() {
-            return;
+            return Timeliness::Unmeasured;
         }
         if state.delivery_count == 0 {
             violations.add(ViolationKind::Lost, || format!("{} never arrived", name()));
-            return;
+            return Timeliness::Lost;
         }
         *self.delivered_counts.entry(position.cascade).or_default() += 1;
         if state.is_for_offline_mailbox {
-            return;
+            return Timeliness::Unmeasured;
         }
         let delivery_latency = (delivery_time - receipt_time).max(0.0);
         let end_to_end_latency = delivery_time - submit_time;
@@ -137,7 +145,7 @@ impl<'a> Summary<'a> {
         }
         if self.overlaps_outage(state) {
             self.outage_tip_count += 1;
-            return;
+            return Timeliness::Exempt;
         }
         let expectations = &self.scenario.expectations;
         for (origin, latency, limit) in [
@@ -148,9 +156,10 @@ impl<'a> Summary<'a> {
                 violations.add(ViolationKind::Late, || {
                     format!("{} arrived {latency} s after its {origin}; limit {limit} s", name())
                 });
-                break;
+                return Timeliness::Late;
             }
         }
+        Timeliness::OnTime
     }
 
     /// Whether the tip's cascade had more than f faults in a group between the tip's submission
@@ -171,6 +180,7 @@ impl<'a> Summary<'a> {
             forged: violations.get_count(ViolationKind::Forged),
             ..self.tips
         };
+        report.phases = self.phases.build_rows(&report.measurements);
         report.late_inclusions = violations.get_count(ViolationKind::LateInclusion);
         report.unchecked_percent =
             100.0 * self.tips.unchecked as f64 / self.planned_tip_count.max(1) as f64;

@@ -95,6 +95,13 @@ impl FaultPlan {
     fn choose_targets(&self, relay: RelayId, fault_index: usize, group: &GroupPlan) -> Targets {
         let Scenario { faults, topology, seed, .. } = &self.scenario;
         let fault = &faults[fault_index];
+        let get_named_members = |fault: &Fault| {
+            let selectors = fault.iter_selectors(topology, relay.cascade, relay.group);
+            MemberSet::from_iter(selectors.filter_map(|selector| match selector {
+                MemberSelector::Index(index) => Some(MemberIndex(index)),
+                _ => None,
+            }))
+        };
         let mut unavailable = MemberSet::EMPTY;
         for (index, other) in faults.iter().enumerate() {
             if other.applies_to(relay.cascade, relay.group)
@@ -125,7 +132,7 @@ impl FaultPlan {
             let available = MemberSet::all(topology.group_size.into())
                 .difference(unavailable.union(targets.members));
             let member = match selector {
-                MemberSelector::Index(_) => None,
+                MemberSelector::Index(_) | MemberSelector::Site(_) => None,
                 MemberSelector::Leader => leaders
                     .clone()
                     .chain(available.iter())
@@ -150,12 +157,4 @@ impl FaultPlan {
             .map(|(index, _)| self.resolve_targets(relay, index).members)
             .fold(MemberSet::EMPTY, MemberSet::union)
     }
-}
-
-fn get_named_members(fault: &Fault) -> MemberSet {
-    let get_index = |selector: &MemberSelector| match *selector {
-        MemberSelector::Index(index) => Some(MemberIndex(index)),
-        _ => None,
-    };
-    fault.members.iter().filter_map(get_index).collect()
 }

@@ -1,7 +1,9 @@
 //! The machines file, and the assignment of relays, sources and newsrooms to machines.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::num::NonZeroU32;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -10,12 +12,16 @@ use qmix::devnet::{LinkSpec, NetworkSpec, RelayId};
 use qmix_crypto::hash_value;
 use serde::{Deserialize, Serialize};
 
+use super::keepalive::Keepalive;
 use crate::report::DelayModel;
-use crate::scenario::Scenario;
+use crate::scenario::{MemberSelector, Scenario};
 use crate::workload::PlannedTip;
 
 const DEFAULT_FIRST_PORT: u16 = 7000;
 const PORT_LIMIT: usize = 16_384;
+/// The relative processor time of an entry or exit relay, which also serves clients, and of any other.
+const PUBLIC_RELAY_COST: u32 = 5;
+const MIDDLE_RELAY_COST: u32 = 3;
 /// On one machine, the busiest source connects from this address, so that relays can censor it.
 const BUSIEST_SOURCE_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 
@@ -25,6 +31,8 @@ pub struct MachinesFile {
     pub delay_model: DelayModel,
     /// Each machine's relays take two ports each from here on.
     pub first_port: Option<u16>,
+    /// For tunnels that close when they are idle, and delay the next packet. See [`Keepalive`].
+    pub keepalive_seconds: Option<NonZeroU32>,
     pub machines: Vec<Machine>,
 }
 
@@ -62,6 +70,7 @@ pub struct Placement {
     pub sites: Vec<String>,
     /// The address from which source 0 connects.
     pub busiest_source_address: IpAddr,
+    pub keepalive: Option<Keepalive>,
 }
 
 /// The machine of each source and newsroom.
@@ -134,27 +143,54 @@ impl Placement {
             "machines with role \"relays\" are at {} sites, and group_size {group_size} needs as many",
             sites.len()
         );
-        let mut site_relay_counts = vec![0; sites.len()];
+        let selectors = scenario.faults.iter().flat_map(|fault| &fault.members);
+        ensure!(
+            sites.len() == group_size
+                || !selectors.into_iter().any(|item| matches!(item, MemberSelector::Site(_))),
+            "machines with role \"relays\" are at {} sites, and members \"site:N\" need exactly group_size {group_size}",
+            sites.len()
+        );
+        let exit_group = scenario.topology.groups_per_cascade - 1;
+        let get_cost = |relay: &RelayId| match relay.group == 0 || relay.group == exit_group {
+            true => PUBLIC_RELAY_COST,
+            false => MIDDLE_RELAY_COST,
+        };
+        let mut machine_relays = vec![Vec::new(); file.machines.len()];
         let mut next_ports = BTreeMap::new();
-        // Entry members cost the most, so each position in the cascade is spread by itself.
         let mut relays = placement.spec.list_relays();
-        relays.sort_by_key(|relay| relay.group);
-        for (group_number, members) in relays.chunks(group_size).enumerate() {
-            // The offset keeps the leaders of adjacent groups at different sites.
-            for (site, &relay) in (group_number..).map(|site| site % sites.len()).zip(members) {
-                let machine = sites[site][site_relay_counts[site] % sites[site].len()];
-                site_relay_counts[site] += 1;
-                let port = (next_ports.entry(addresses[machine]))
-                    .or_insert(usize::from(file.first_port.unwrap_or(DEFAULT_FIRST_PORT)));
-                ensure!(
-                    *port + 2 <= PORT_LIMIT,
-                    "machine {machine} needs ports from {PORT_LIMIT} up"
-                );
-                placement.relay_addresses.insert(relay, (addresses[machine], *port as u16).into());
-                placement.relay_machines.insert(relay, machine);
-                *port += 2;
-            }
+        relays.sort_by_key(|relay| (Reverse(get_cost(relay)), relay.group));
+        for relay in relays {
+            let offset = scenario.topology.get_site_offset(relay.cascade, relay.group);
+            let site = &sites[(offset + usize::from(relay.member)) % sites.len()];
+            // Two relays of a cascade on one machine would have a link without delay.
+            let rank_machine = |&&machine: &&usize| {
+                let others: &[RelayId] = &machine_relays[machine];
+                let has_cascade = others.iter().any(|other| other.cascade == relay.cascade);
+                (others.iter().map(get_cost).sum::<u32>(), has_cascade)
+            };
+            let machine = *site.iter().min_by_key(rank_machine).expect("a site has a machine");
+            machine_relays[machine].push(relay);
+            let port = (next_ports.entry(addresses[machine]))
+                .or_insert(usize::from(file.first_port.unwrap_or(DEFAULT_FIRST_PORT)));
+            ensure!(*port + 2 <= PORT_LIMIT, "machine {machine} needs ports from {PORT_LIMIT} up");
+            placement.relay_addresses.insert(relay, (addresses[machine], *port as u16).into());
+            placement.relay_machines.insert(relay, machine);
+            *port += 2;
         }
+        let list_hosts = |group| {
+            let relays =
+                placement.relay_machines.iter().filter(move |(relay, _)| relay.group == group);
+            relays.map(|(_, &machine)| machine).collect()
+        };
+        placement.keepalive = file.keepalive_seconds.map(|interval_seconds| Keepalive {
+            interval_seconds,
+            // A public port uses only TCP.
+            port: file.first_port.unwrap_or(DEFAULT_FIRST_PORT) + 1,
+            addresses,
+            entry_machines: list_hosts(0),
+            exit_machines: list_hosts(exit_group),
+            client_machines: placement.client_machines.iter().copied().collect(),
+        });
         Ok(placement)
     }
 
@@ -200,6 +236,7 @@ impl Placement {
             },
             sites: vec!["local".into(); machine_count],
             client_machines,
+            keepalive: None,
             busiest_source_address: BUSIEST_SOURCE_ADDRESS.into(),
         }
     }

@@ -10,8 +10,10 @@ use sha2::{Digest, Sha256};
 
 use super::downloads::summarize_downloads;
 use super::failures::{DeclaredFailure, UncheckedTips, build_faults, list_failed_machines};
+use super::open_sets::{build_load_timeline, list_open_sets};
 use super::record::{FILE_EXTENSION, MachineHistory, Record};
 use super::replies::ReplyResults;
+use super::starvation::list_starved_tips;
 use super::table::{Row, TICK_MS, Table};
 use crate::checker::{Checker, resources};
 use crate::history::{Batch, Event, HistoryWriter};
@@ -67,7 +69,15 @@ pub fn merge_histories(
     emit_events(unchecked_tips.list_events(&workload, header, &failed_machines))?;
     writer.map(HistoryWriter::finish).transpose()?;
 
+    for tip in list_starved_tips(scenario, &workload, &histories) {
+        checker.mark_starved_client(tip);
+    }
     let mut measurements = collect_measurements(scenario, records());
+    measurements.open_sets = list_open_sets(records());
+    measurements.load_timeline = build_load_timeline(records());
+    measurements.resumed_machines = (histories.iter())
+        .filter_map(|history| Some((history.header.machine, history.find_resume_seconds()?)))
+        .collect();
     measurements.downloads = summarize_downloads(records(), scenario.duration_seconds);
     measurements.delay_model = header.delay_model;
     measurements.incomplete_machines = (failed_machines.iter())
@@ -106,12 +116,11 @@ fn load_histories(scenario: &Scenario, inputs: &[PathBuf]) -> Result<Vec<Machine
 }
 
 fn summarize_machine(history: &MachineHistory, measurements: &mut Measurements) {
-    let samples = history.records.iter().filter_map(|record| match record {
-        Record::MachineUsage { role, row } => Some((role, *row)),
+    let role = history.records.iter().find_map(|record| match record {
+        Record::MachineUsage { role, .. } => Some(role),
         _ => None,
     });
-    let (roles, rows): (Vec<_>, Vec<_>) = samples.unzip();
-    let Some(role) = roles.first() else { return };
+    let (Some(role), rows) = (role, history.list_machine_rows()) else { return };
     resources::add_machine_rows(measurements, role, &rows);
     let machine = history.header.machine;
     if history.header.client_machines.contains(&machine) {

@@ -11,11 +11,13 @@ mod disk;
 mod downloads;
 pub mod failures;
 pub mod fault_plan;
+pub mod keepalive;
 mod load;
 pub mod local;
 pub mod machines;
 pub mod merge;
 mod monitor;
+pub mod open_sets;
 mod outcomes;
 mod outsiders;
 mod pages;
@@ -24,11 +26,13 @@ pub mod record;
 pub mod relay;
 pub mod replies;
 pub mod slow_disk;
+mod starvation;
 mod supervisor;
 pub mod table;
 mod usage;
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
@@ -39,6 +43,7 @@ use crate::scenario::Scenario;
 use agent::Agent;
 use clock::{Clock, get_monotonic_seconds};
 use machines::Placement;
+use record::Record;
 
 #[derive(Debug, clap::Args)]
 pub struct MachineArguments {
@@ -93,6 +98,10 @@ pub fn run_machine(scenario: &Scenario, arguments: &MachineArguments) -> Result<
         );
     }
     Agent::run(scenario, placement, index, clock, data, output, async |agent| {
+        if resume {
+            agent.recorder.record(Record::Resumed { time_ms: (-delay_seconds * 1e3) as u32 });
+        }
+        tokio::spawn(send_keepalives(agent.clone()));
         if has_clients {
             agent.print_progress_during(clients::run_clients(agent, check_readiness(agent))).await
         } else {
@@ -100,6 +109,14 @@ pub fn run_machine(scenario: &Scenario, arguments: &MachineArguments) -> Result<
             Ok(())
         }
     })
+}
+
+async fn send_keepalives(agent: Arc<Agent>) {
+    if let Some(keepalive) = &agent.placement.keepalive
+        && let Err(error) = keepalive.send_datagrams(agent.machine).await
+    {
+        agent.recorder.record_failure(&error);
+    }
 }
 
 /// Logs whether the network accepts tips before the start time, which cannot be moved. Only the

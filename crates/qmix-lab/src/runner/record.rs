@@ -18,6 +18,7 @@ use qmix_protocol::driver::Event;
 use serde::{Deserialize, Serialize};
 
 use super::machines::{ClientAssignment, Placement};
+use super::open_sets::EntrySample;
 use super::replies::ReplyResults;
 use super::table::Table;
 use crate::report::{DelayModel, JunkCounts, MachineRow, PageTotals, ResourceRow};
@@ -29,7 +30,7 @@ pub const TABLE_INTERVAL: Duration = Duration::from_secs(30);
 /// The time between two [`Record::Usage`]s of a relay.
 pub const USAGE_INTERVAL_SECONDS: f64 = 10.0;
 pub const FILE_EXTENSION: &str = "history";
-const FORMAT_VERSION: u32 = 5;
+const FORMAT_VERSION: u32 = 6;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Header {
@@ -138,6 +139,16 @@ pub enum Record {
     },
     Pages(PageTotals),
     Replies(ReplyResults),
+    /// The agent was started with `--resume`.
+    Resumed {
+        time_ms: u32,
+    },
+    /// What an entry member without an active Byzantine fault knows about the network's load.
+    Entry {
+        relay: RelayId,
+        time_ms: u32,
+        sample: EntrySample,
+    },
 }
 
 /// `part` counts the restarts of the machine's agent.
@@ -174,6 +185,7 @@ impl Recorder {
                     Record::Event { .. }
                     | Record::Retired { .. }
                     | Record::FaultStarted { .. }
+                    | Record::Resumed { .. }
                     | Record::Receipts(_)
                     | Record::Refusals { .. }
                     | Record::Pending { .. }
@@ -241,6 +253,22 @@ impl MachineHistory {
             }
         }
         Ok(Some(Self { header, records }))
+    }
+
+    pub fn list_machine_rows(&self) -> Vec<MachineRow> {
+        let get_row = |record: &Record| match record {
+            Record::MachineUsage { row, .. } => Some(*row),
+            _ => None,
+        };
+        self.records.iter().filter_map(get_row).collect()
+    }
+
+    /// Returns the time of the load at which this part began, if it follows an earlier one.
+    pub fn find_resume_seconds(&self) -> Option<f64> {
+        self.records.iter().find_map(|record| match record {
+            Record::Resumed { time_ms } => Some(f64::from(*time_ms) / 1e3),
+            _ => None,
+        })
     }
 
     pub fn is_complete(&self) -> bool {

@@ -24,6 +24,7 @@ use qmix_relay::{Environment, RelayHandle, gateway};
 use serde::{Deserialize, Serialize};
 
 use super::clock::get_monotonic_seconds;
+use super::open_sets::{EntrySample, EntrySampler};
 use super::slow_disk::SLOW_DISK;
 use crate::byzantine::{Controller, Plan};
 use crate::scenario::FaultKind;
@@ -65,6 +66,7 @@ pub enum Notice {
     FaultActions { fault: usize, count: u64 },
     Trace(Trace),
     EmulatedDelays(BTreeMap<String, u32>),
+    Entry(EntrySample),
 }
 
 /// A fault that blocks operations while it is on.
@@ -214,7 +216,7 @@ impl LabHooks {
     }
 
     fn send_samples(&self) {
-        let mut previous_totals = [0; 3];
+        let (mut previous_totals, mut entry_sampler) = ([0; 3], EntrySampler::default());
         for sample_count in 0.. {
             std::thread::sleep(SAMPLE_INTERVAL);
             if sample_count % SAMPLES_PER_TRACE == 0 {
@@ -229,6 +231,11 @@ impl LabHooks {
             previous_totals = totals;
             send_notice(&Notice::Egress { byte_count, quic_bytes, parity_bytes });
             self.send_status();
+            for member in self.relay.get().map(RelayHandle::list_members).unwrap_or_default() {
+                for sample in entry_sampler.take_samples(&member) {
+                    send_notice(&Notice::Entry(sample));
+                }
+            }
             self.send_action_counts();
         }
     }

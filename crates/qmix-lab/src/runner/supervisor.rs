@@ -369,7 +369,7 @@ fn read_notices(agent: &Agent, relay: RelayId, observations: &Observations, outp
     let mut retired_batch = BatchNumber(0);
     for notice in notices.map_while(Result::ok) {
         match notice {
-            Notice::Event { .. } if observations.is_byzantine.load(Relaxed) => {}
+            Notice::Event { .. } | Notice::Entry(_) if observations.is_byzantine.load(Relaxed) => {}
             Notice::Event { monotonic_seconds, mut event } => {
                 let time_ms = (agent.clock.convert_monotonic(monotonic_seconds) * 1e3) as u32;
                 match &mut event {
@@ -399,6 +399,10 @@ fn read_notices(agent: &Agent, relay: RelayId, observations: &Observations, outp
             }
             Notice::EmulatedDelays(delays_ms) => {
                 agent.recorder.record(Record::EmulatedDelays { relay, delays_ms });
+            }
+            Notice::Entry(sample) => {
+                let time_ms = (agent.clock.get_seconds() * 1e3) as u32;
+                agent.recorder.record(Record::Entry { relay, time_ms, sample });
             }
             Notice::Trace(trace) => record_trace(agent, relay, observations, trace),
             Notice::FaultActions { fault, count } => {

@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::Scenario;
+use super::{Scenario, Topology};
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -41,6 +41,8 @@ pub enum Scope {
 #[serde(try_from = "toml::Value")]
 pub enum MemberSelector {
     Index(u8),
+    /// `"site:N"`: the member that runs at the relay site with index N, in the order of the sites' names.
+    Site(u8),
     /// The member due to lead the next batch, or the next leader if that one is faulty already.
     Leader,
     /// Any member that is not faulty yet.
@@ -146,11 +148,17 @@ impl TryFrom<toml::Value> for MemberSelector {
     type Error = String;
 
     fn try_from(value: toml::Value) -> Result<Self, String> {
+        if let Some(site) = value.as_str().and_then(|text| text.strip_prefix("site:")?.parse().ok())
+        {
+            return Ok(Self::Site(site));
+        }
         match (value.as_str(), value.as_integer().map(u8::try_from)) {
             (Some("leader"), _) => Ok(Self::Leader),
             (Some("random"), _) => Ok(Self::Random),
             (_, Some(Ok(index))) => Ok(Self::Index(index)),
-            _ => Err(format!("member {value} is not an index, \"leader\" or \"random\"")),
+            _ => {
+                Err(format!("member {value} is not an index, \"site:N\", \"leader\" or \"random\""))
+            }
         }
     }
 }
@@ -172,6 +180,23 @@ impl Fault {
 
     pub fn applies_to(&self, cascade: u32, group: u8) -> bool {
         self.cascade.contains(cascade) && self.group.contains(group.into())
+    }
+
+    /// Iterates over `members`, with each site replaced by the index of the group's member there.
+    pub fn iter_selectors(
+        &self,
+        topology: &Topology,
+        cascade: u32,
+        group: u8,
+    ) -> impl Iterator<Item = MemberSelector> {
+        let size = usize::from(topology.group_size);
+        let first_site = topology.get_site_offset(cascade, group) % size;
+        self.members.iter().map(move |&selector| match selector {
+            MemberSelector::Site(site) => {
+                MemberSelector::Index(((usize::from(site) + size - first_site) % size) as u8)
+            }
+            _ => selector,
+        })
     }
 
     pub(super) fn validate(&self, scenario: &Scenario) -> Result<()> {
@@ -219,7 +244,7 @@ impl Fault {
             self.members.len()
         );
         for selector in &self.members {
-            if let MemberSelector::Index(index) = *selector {
+            if let MemberSelector::Index(index) | MemberSelector::Site(index) = *selector {
                 ensure!(index < group_size, "member {index} must be below group_size {group_size}");
             }
         }

@@ -41,12 +41,22 @@ pub struct Scenario {
     #[serde(default)]
     pub faults: Vec<Fault>,
     #[serde(default)]
+    pub phases: Vec<Phase>,
+    #[serde(default)]
     pub parameters: Parameters,
     #[serde(default)]
     pub expectations: Expectations,
     /// The file's content.
     #[serde(skip)]
     pub text: String,
+}
+
+/// The report judges the tips that are submitted from `at_seconds` until the next phase by themselves.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Phase {
+    pub name: String,
+    pub at_seconds: u32,
 }
 
 fn get_default_drain_timeout() -> f64 {
@@ -89,6 +99,12 @@ impl Topology {
     /// Returns 2f+1.
     pub fn quorum_size(&self) -> usize {
         2 * self.fault_count() + 1
+    }
+
+    /// On several machines, member i of a group is at the site with this index plus i, modulo the number
+    /// of sites. So the leaders of adjacent groups are at different sites.
+    pub fn get_site_offset(&self, cascade: u32, group: u8) -> usize {
+        usize::from(group) * self.cascades as usize + cascade as usize
     }
 }
 
@@ -367,6 +383,12 @@ impl Scenario {
                 "{name} {points:?} must have ascending seconds and values within 0 to 1e7"
             );
         }
+        let phase_times = Vec::from_iter(self.phases.iter().map(|phase| phase.at_seconds));
+        ensure!(
+            phase_times.is_sorted_by(|a, b| a < b)
+                && phase_times.iter().all(|&time| f64::from(time) < *duration_seconds),
+            "at_seconds {phase_times:?} of the phases must ascend below duration_seconds {duration_seconds}"
+        );
         for (index, fault) in self.faults.iter().enumerate() {
             fault.validate(self).with_context(|| format!("faults[{index}] is invalid"))?;
         }
@@ -432,7 +454,7 @@ impl Scenario {
     fn count_members(&self, cascade: u32, group: u8, is_counted: impl Fn(&Fault) -> bool) -> usize {
         let mut selectors: Vec<MemberSelector> = (self.faults.iter())
             .filter(|fault| fault.applies_to(cascade, group) && is_counted(fault))
-            .flat_map(|fault| fault.members.iter().copied())
+            .flat_map(|fault| fault.iter_selectors(&self.topology, cascade, group))
             .collect();
         selectors.sort();
         selectors.dedup_by(|a, b| a == b && matches!(a, MemberSelector::Index(_)));

@@ -6,6 +6,7 @@ use qmix::devnet::RelayId;
 use qmix_protocol::driver::Event;
 use serde::Serialize;
 
+use super::downtime::Downtimes;
 use super::machines::{MachineShare, measure_machines, summarize_machines};
 use super::path::{CausalGraph, Segment};
 use super::trace::{Breakdown, Category, Milestone};
@@ -24,7 +25,8 @@ pub(super) const NEWSROOM_DELAY_COUNT: f64 = 2.0;
 pub struct TimeTable {
     /// A tip's time to its receipt, from there to the inbox, and in all.
     pub tip_phases: Vec<Phase>,
-    /// From a batch's first report until an honest member had finished the phase.
+    /// From a batch's first report until an honest member had finished the phase. A member that was down
+    /// or cut off in that time does not count.
     pub batch_phases: Vec<Phase>,
     /// The mean over the links between relays of their delay.
     pub mean_link_delay_seconds: Option<f64>,
@@ -213,10 +215,12 @@ impl TimeTable {
         let mut paths = follow_paths(&graph, &start_times);
         let last_phase = (scenario.topology.groups_per_cascade - 1, Milestone::Certificate);
 
+        let downtimes = Downtimes::new(histories, &report.measurements.faults);
         let (mut latencies, mut batches) = (BTreeMap::<PhaseKey, Vec<f32>>::new(), BTreeSet::new());
         for (relay, time, event) in iter_events(histories) {
             if let Some((batch, milestone)) = Milestone::from_event(event)
                 && let Some(start_time) = start_times.get(&(relay.cascade, batch))
+                && !downtimes.overlaps(relay, *start_time..time)
             {
                 let phase = (relay.group, milestone);
                 latencies.entry(phase).or_default().push((time - start_time) as f32);

@@ -1,5 +1,7 @@
 //! The result of a run.
 
+pub mod phases;
+
 use std::collections::BTreeMap;
 use std::fmt;
 use std::path::Path;
@@ -10,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::scenario::FaultKind;
 use crate::timing::table::TimeTable;
+use phases::PhaseTable;
 
 const MAX_PRINTED_OVERLOAD_COUNT: usize = 5;
 
@@ -51,6 +54,7 @@ pub struct Report {
     pub client_cpu_seconds_per_tip: f64,
     /// Divided by the delivered tips of that member's cascade.
     pub max_member_egress_bytes_per_tip: f64,
+    pub phases: PhaseTable,
     pub timeline: Vec<TimelineRow>,
     /// Where the time went. Only a run of real relays has it.
     pub time_table: Option<TimeTable>,
@@ -78,6 +82,10 @@ pub struct Measurements {
     pub incomplete_machines: Vec<usize>,
     /// Those machines, and the ones that `merge --failure` names.
     pub failed_machines: Vec<FailedMachine>,
+    /// The time at which each machine that ran with `--resume` last started.
+    pub resumed_machines: BTreeMap<usize, f64>,
+    pub open_sets: Vec<OpenSetRow>,
+    pub load_timeline: Vec<LoadRow>,
     /// Whether the newsrooms of a bucket shared one download, which understates the exit's egress.
     pub share_bucket_downloads: bool,
     /// Whether the scenario chose clients that make fewer connections and requests than real ones.
@@ -112,6 +120,32 @@ pub struct Measurements {
     /// Failures outside the history, such as a relay that exited by itself.
     #[serde(skip)]
     pub failures: Vec<String>,
+}
+
+/// An open set, with the times at which the first and half of its `member_count` honest entry members had it.
+#[derive(Clone, Debug, Serialize)]
+pub struct OpenSetRow {
+    pub seconds: f32,
+    pub median_seconds: f32,
+    pub member_count: usize,
+    pub sequence: u64,
+    pub open: Vec<u32>,
+    pub closing: Vec<u32>,
+    pub page_interval_ms: Option<u32>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct LoadRow {
+    pub second: u32,
+    pub cascades: BTreeMap<u32, LoadRates>,
+}
+
+/// The packets per second of a [`qmix_protocol::api::AdmissionLoad`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LoadRates {
+    pub accepted: u32,
+    pub refused: u32,
+    pub admitted: u32,
 }
 
 /// The HTTP/2 frames that newsrooms received from the exit groups. TLS and TCP add to them.
@@ -326,6 +360,7 @@ impl fmt::Display for Report {
             forged,
             unchecked,
         } = self.tips;
+        write!(formatter, "{}", self.phases)?;
         writeln!(
             formatter,
             "tips: {offered} offered, {saved} saved, {refused} refused, {pending} pending, \
@@ -346,6 +381,14 @@ impl fmt::Display for Report {
                 machines.iter().map(|machine| machine.relays.len()).sum::<usize>(),
                 self.unchecked_percent
             )?;
+        }
+        if let count @ 1.. = self.measurements.resumed_machines.len() {
+            writeln!(formatter, "fault: {count} machines were resumed")?;
+        }
+        let describe_set = |row: &OpenSetRow| format!("{} at {:.1} s", row.open.len(), row.seconds);
+        if let sets @ [_, ..] = &self.measurements.open_sets[..] {
+            let changes = sets.chunk_by(|a, b| a.open == b.open).map(|rows| describe_set(&rows[0]));
+            writeln!(formatter, "open cascades: {}", Vec::from_iter(changes).join(", "))?;
         }
         if let JunkCounts { planned: planned @ 1.., answered, saved, hash_count } =
             self.measurements.junk
