@@ -9,6 +9,13 @@ pub enum CryptoError {
     UnsupportedFaultCount { fault_count: usize, layer_count: String },
     #[error("layer_order is {layer_order}; expected 1 to {}", crate::LayerLayout::LATEST_ORDER)]
     UnsupportedLayerOrder { layer_order: u32 },
+    #[error(
+        "packets of {byte_count} bytes are unsupported; use {} for standard packets, or {} to {} for large ones",
+        crate::packet::POSTED_PACKET_BYTES,
+        crate::packet::PacketSize::MIN_LARGE_BYTES,
+        crate::packet::PacketSize::MAX_BYTES
+    )]
+    UnsupportedPacketSize { byte_count: usize },
     #[error("signing_key is not an Ed25519 point of prime order")]
     InvalidSigningKey,
     #[error("the BLS public key is not a BLS12-381 G2 point of prime order")]

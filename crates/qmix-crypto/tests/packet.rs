@@ -40,8 +40,11 @@ fn entries_and_cover_leave_a_cascade_sorted() {
         let posted = wrap_packets(rng, &cascade.envelopes, &bodies);
         assert!(verify_packets(&SEAL_CONTEXT, &list_slices(&posted)));
 
-        let mut batch =
-            [convert_packets(&list_slices(&posted)), derive_cover(&SEAL_CONTEXT, 0, 30)].concat();
+        let mut batch = [
+            convert_packets(&list_slices(&posted)),
+            derive_cover(&SEAL_CONTEXT, 0, 30, PacketSize::STANDARD),
+        ]
+        .concat();
         for (group, secrets) in cascade.secrets.iter().enumerate() {
             let exit_ranges = (group + 1 == cascade.secrets.len()).then_some(ranges);
             for run in secrets.chunks(3) {
@@ -63,7 +66,8 @@ fn any_bytes_peel_alike_alone_and_in_a_run() {
     // The first two stay equal, with an element of low order. Half of the others are on the twist.
     packets[2..].iter_mut().for_each(|packet| rng.fill_bytes(packet));
     for ranges in [None, Some(SelectorRanges::new(1))] {
-        let mut peeler = start_peeler(secrets, &[packets.concat().into()], ranges);
+        let mut peeler =
+            start_peeler(secrets, &[packets.concat().into()], ranges, PacketSize::STANDARD);
         let mut expected = packets.clone();
         for secret in secrets {
             expected = expected.iter().map(|packet| peel_packet(secret, packet, ranges)).collect();
@@ -150,10 +154,15 @@ fn reply_prefix_reaches_only_the_reply_bucket() {
 
 #[test]
 fn cover_depends_on_context_and_batch_but_not_on_count() {
-    let cover = derive_cover(&SEAL_CONTEXT, 5, 70);
-    assert_eq!(cover[..3 * MIXED_PACKET_BYTES], derive_cover(&SEAL_CONTEXT, 5, 3));
-    let other_epoch = derive_cover(&SealContext { epoch: 10, ..SEAL_CONTEXT }, 5, 70);
-    let packets = [cover, other_epoch, derive_cover(&SEAL_CONTEXT, 6, 70)].concat();
+    let cover = derive_cover(&SEAL_CONTEXT, 5, 70, PacketSize::STANDARD);
+    assert_eq!(
+        cover[..3 * MIXED_PACKET_BYTES],
+        derive_cover(&SEAL_CONTEXT, 5, 3, PacketSize::STANDARD)
+    );
+    let other_epoch =
+        derive_cover(&SealContext { epoch: 10, ..SEAL_CONTEXT }, 5, 70, PacketSize::STANDARD);
+    let packets =
+        [cover, other_epoch, derive_cover(&SEAL_CONTEXT, 6, 70, PacketSize::STANDARD)].concat();
     let hashes = std::collections::HashSet::<_>::from_iter(
         packets.chunks(MIXED_PACKET_BYTES).map(hash_element),
     );

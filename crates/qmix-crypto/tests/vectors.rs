@@ -4,8 +4,8 @@ use std::path::Path;
 
 use hex::encode;
 use qmix_crypto::packet::{
-    BODY_BYTES, MIXED_PACKET_BYTES, SelectorRanges, convert_packets, decode_body, derive_cover,
-    encode_body, hash_element, verify_packets,
+    BODY_BYTES, MIXED_PACKET_BYTES, PacketSize, SelectorRanges, convert_packets, decode_body,
+    derive_cover, encode_body, hash_element, verify_packets,
 };
 use qmix_crypto::*;
 use rand::{CryptoRng, RngCore, SeedableRng};
@@ -241,7 +241,7 @@ fn body_vectors_match() {
 #[test]
 fn cover_vectors_match() {
     let (context, batch) = (build_context(), 1_000_003);
-    let cover = derive_cover(&context, batch, 16);
+    let cover = derive_cover(&context, batch, 16, PacketSize::STANDARD);
     let packets = (cover.chunks(MIXED_PACKET_BYTES)).map(
         |packet| json!({ "element": encode(&packet[..32]), "packet_hash": hash_packet(packet) }),
     );

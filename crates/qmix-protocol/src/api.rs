@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use qmix_crypto::packet::{POSTED_PACKET_BYTES, hash_posted_element, verify_packets};
+use qmix_crypto::packet::{PacketSize, hash_posted_element, verify_packets};
 use qmix_crypto::{
     BlsSignature, Digest, EnvelopeKeys, LayerContext, MerkleProof, Signature, hash_packet,
 };
@@ -41,8 +41,9 @@ impl Request {
         packet: Bytes,
         stamp_level: u8,
     ) -> Result<Self, Refusal> {
-        let reason = if packet.len() != POSTED_PACKET_BYTES {
-            let (length, expected_length) = (packet.len() as u32, POSTED_PACKET_BYTES as u32);
+        let posted_length = entry_committee.packet_size.posted_length();
+        let reason = if packet.len() != posted_length {
+            let (length, expected_length) = (packet.len() as u32, posted_length as u32);
             RefusalReason::WrongLength { length, expected_length }
         } else if !verify_packets(&entry_committee.get_seal_context(epoch), &[&packet]) {
             RefusalReason::InvalidSignature
@@ -205,7 +206,7 @@ pub struct InclusionQuery {
 impl InclusionQuery {
     /// A `packet` of another length than format 2 has is from an outbox of an earlier release.
     pub fn new(epoch: Epoch, packet: &[u8]) -> Self {
-        let is_format_2 = packet.len() == POSTED_PACKET_BYTES;
+        let is_format_2 = PacketSize::from_posted_length(packet.len()).is_some();
         let packet_hash =
             if is_format_2 { hash_posted_element(packet) } else { hash_packet(packet) };
         Self { epoch, packet_hash }

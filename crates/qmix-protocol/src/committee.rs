@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::{Arc, Mutex};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use qmix_crypto::packet::PacketSize;
 use qmix_crypto::{
     BlsSignature, BlsVerifyingKey, CryptoError, Digest, IdentitySecret, LayerLayout,
     PublicIdentity, SealContext, Signature, aggregate_bls, hash_value, verify_bls,
@@ -62,6 +63,8 @@ pub struct Committee {
     pub cascade: CascadeId,
     pub group: GroupIndex,
     pub layout: LayerLayout,
+    /// The same in all groups of a cascade.
+    pub packet_size: PacketSize,
     identities: Vec<PublicIdentity>,
     bls_keys: Vec<BlsVerifyingKey>,
     /// The current and the previous generation.
@@ -79,8 +82,8 @@ impl Committee {
         let layout = LayerLayout::new(identities.len().saturating_sub(1) / 3)?;
         let bls_keys =
             identities.iter().map(BlsVerifyingKey::from_identity).collect::<Result<_, _>>()?;
-        let verified = Mutex::default();
-        Ok(Self { network, cascade, group, layout, identities, bls_keys, verified })
+        let (packet_size, verified) = (PacketSize::STANDARD, Mutex::default());
+        Ok(Self { network, cascade, group, layout, packet_size, identities, bls_keys, verified })
     }
 
     /// Returns n.

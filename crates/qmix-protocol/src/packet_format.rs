@@ -3,7 +3,6 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qmix_crypto::packet::POSTED_PACKET_BYTES;
 
 use crate::config::MemberConfig;
 use crate::directory::Directory;
@@ -25,7 +24,7 @@ impl PacketFormat {
     pub fn get_posted_length(self, config: &MemberConfig) -> usize {
         match self {
             Self::V1 => config.committees[0].layout.get_packet_length(config.committees.len()),
-            Self::V2 { .. } => POSTED_PACKET_BYTES,
+            Self::V2 { .. } => config.committees[0].packet_size.posted_length(),
         }
     }
 }

@@ -72,8 +72,24 @@ pub fn decode_body(ranges: SelectorRanges, body: &[u8]) -> Vec<u8> {
     buffer.split_off(EXPANSION_BYTES)
 }
 
+/// Overwrites the end of each of `packets`, which consists of the bodies of one packet, with its bucket
+/// entries. All of them get the bucket of the first, so that cover fills a bucket just as a tip does.
+pub(super) fn decode_packets(ranges: SelectorRanges, packets: &mut [&mut [u8]]) {
+    let bodies = packets.iter_mut().flat_map(|packet| packet.chunks_exact_mut(BODY_BYTES));
+    decode_in_place(ranges, &mut Vec::from_iter(bodies));
+    for packet in packets.iter_mut().filter(|packet| packet.len() > BODY_BYTES) {
+        let bucket = get_entry_bucket(&packet[EXPANSION_BYTES..]).to_be_bytes();
+        let mut offset = packet.len();
+        for body_end in (1..=packet.len() / BODY_BYTES).rev().map(|count| count * BODY_BYTES) {
+            offset -= BUCKET_ENTRY_BYTES;
+            packet.copy_within(body_end - BUCKET_ENTRY_BYTES..body_end, offset);
+            packet[offset..][..ENCAPSULATION_OFFSET].copy_from_slice(&bucket);
+        }
+    }
+}
+
 /// Overwrites each of `bodies` from `EXPANSION_BYTES` onward with its bucket entry.
-pub(super) fn decode_in_place(ranges: SelectorRanges, bodies: &mut [&mut [u8]]) {
+fn decode_in_place(ranges: SelectorRanges, bodies: &mut [&mut [u8]]) {
     let read_encoding = |body: &&mut [u8]| -> UniformEncoding {
         *body[SELECTOR_BYTES..].first_chunk().expect("a body has BODY_BYTES")
     };

@@ -1,6 +1,6 @@
 //! Cover that every entry member computes from a batch's number.
 
-use super::MIXED_PACKET_BYTES;
+use super::PacketSize;
 use crate::SealContext;
 use crate::layout::ELEMENT_BYTES;
 use crate::x25519::{BLOCK_POINT_COUNT, get_backend, read_point};
@@ -12,16 +12,17 @@ const COVER_DOMAIN: &str = "qmix v2 cover";
 ///
 /// Each element is the Elligator 2 image of a hash, so nobody knows its scalar, and nobody can
 /// compute a layer's output without that layer's secret key.
-pub fn derive_cover(context: &SealContext, batch: u64, count: usize) -> Vec<u8> {
+pub fn derive_cover(context: &SealContext, batch: u64, count: usize, size: PacketSize) -> Vec<u8> {
+    let length = size.mixed_length();
     let mut hasher = blake3::Hasher::new_derive_key(COVER_DOMAIN);
     borsh::to_writer(&mut hasher, &(context, batch)).expect("fixed-size fields encode");
     let mut stream = hasher.finalize_xof();
-    let mut packets = vec![0; count * MIXED_PACKET_BYTES];
-    for block in packets.chunks_mut(BLOCK_POINT_COUNT * MIXED_PACKET_BYTES) {
+    let mut packets = vec![0; count * length];
+    for block in packets.chunks_mut(BLOCK_POINT_COUNT * length) {
         stream.fill(block);
-        let representatives = Vec::from_iter(block.chunks(MIXED_PACKET_BYTES).map(read_point));
+        let representatives = Vec::from_iter(block.chunks(length).map(read_point));
         let elements = get_backend().map_representatives(&representatives);
-        for (packet, element) in block.chunks_mut(MIXED_PACKET_BYTES).zip(&*elements) {
+        for (packet, element) in block.chunks_mut(length).zip(&*elements) {
             packet[..ELEMENT_BYTES].copy_from_slice(element);
         }
     }

@@ -4,15 +4,15 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::body::decode_in_place;
+use super::body::decode_packets;
 use super::cipher::peel_body;
-use super::{MIXED_PACKET_BYTES, SelectorRanges};
+use super::{PacketSize, SelectorRanges};
 use crate::key_exchange::PacketKeys;
 use crate::layout::ELEMENT_BYTES;
 use crate::peeler::{LayerFormat, Peeler};
 use crate::{BUCKET_ENTRY_BYTES, Chunk, LayerSecret, gather_chunks};
 
-/// Peels every packet of `inputs` through all of `secrets`, and sorts the outputs into chunks of
+/// Peels every standard packet of `inputs` through all of `secrets`, and sorts the outputs into chunks of
 /// `chunk_packet_count` packets (the last may have fewer). The result equals that of one call per
 /// layer.
 ///
@@ -24,21 +24,22 @@ pub fn peel_layers(
     exit_ranges: Option<SelectorRanges>,
     chunk_packet_count: usize,
 ) -> Vec<Chunk> {
-    start_peeler(secrets, inputs, exit_ranges)
+    start_peeler(secrets, inputs, exit_ranges, PacketSize::STANDARD)
         .finish(|packets| gather_chunks(packets, chunk_packet_count))
 }
 
 /// Peels one layer from one packet, exactly as [`Peeler`] does.
 ///
 /// # Panics
-/// If `packet` does not have [`MIXED_PACKET_BYTES`].
+/// If `packet` does not have a [`PacketSize`].
 pub fn peel_packet(
     secret: &LayerSecret,
     packet: &[u8],
     exit_ranges: Option<SelectorRanges>,
 ) -> Vec<u8> {
-    assert_eq!(packet.len(), MIXED_PACKET_BYTES, "the length of packet is wrong");
-    start_peeler(std::slice::from_ref(secret), &[Bytes::copy_from_slice(packet)], exit_ranges)
+    let size = PacketSize::from_body_length(packet.len().saturating_sub(ELEMENT_BYTES));
+    let size = size.expect("the length of packet is wrong");
+    start_peeler(std::slice::from_ref(secret), &[Bytes::copy_from_slice(packet)], exit_ranges, size)
         .finish(|packets| packets.concat())
 }
 
@@ -54,12 +55,14 @@ pub fn start_peeler(
     secrets: &[LayerSecret],
     inputs: &[Bytes],
     exit_ranges: Option<SelectorRanges>,
+    size: PacketSize,
 ) -> Peeler {
-    Peeler::new(WideBlockFormat { exit_ranges }, secrets, inputs, MIXED_PACKET_BYTES)
+    Peeler::new(WideBlockFormat { exit_ranges, size }, secrets, inputs, size.mixed_length())
 }
 
 struct WideBlockFormat {
     exit_ranges: Option<SelectorRanges>,
+    size: PacketSize,
 }
 
 impl LayerFormat for WideBlockFormat {
@@ -77,10 +80,10 @@ impl LayerFormat for WideBlockFormat {
                 None => exit_bodies.push(body),
             }
         }
-        let mut output = 0..MIXED_PACKET_BYTES;
+        let mut output = 0..self.size.mixed_length();
         if let Some(ranges) = self.exit_ranges.filter(|_| !exit_bodies.is_empty()) {
-            decode_in_place(ranges, &mut exit_bodies);
-            output.start = MIXED_PACKET_BYTES - BUCKET_ENTRY_BYTES;
+            decode_packets(ranges, &mut exit_bodies);
+            output.start = output.end - self.size.entry_count() * BUCKET_ENTRY_BYTES;
         }
         vec![Some(output); packet_count]
     }

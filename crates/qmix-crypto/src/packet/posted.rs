@@ -7,7 +7,7 @@ use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::{Signature, VerificationKeyBytes, batch};
 
-use super::{BODY_BYTES, MIXED_PACKET_BYTES, POSTED_PACKET_BYTES};
+use super::{BODY_BYTES, PacketSize};
 use crate::layout::ELEMENT_BYTES;
 use crate::x25519::Point;
 use crate::{Digest, SealContext, hash_bytes};
@@ -26,7 +26,7 @@ pub(super) fn compute_signed_digest(context: &SealContext, body: &[u8]) -> Diges
     hash_bytes(SIGNATURE_DOMAIN, &message)
 }
 
-/// Returns whether each of `packets` has [`POSTED_PACKET_BYTES`], a key that is not of small order,
+/// Returns whether each of `packets` has a [`PacketSize`], a key that is not of small order,
 /// and a signature for `context` that is valid by the rules of ZIP-215. Runs on the calling thread.
 ///
 /// The result for a batch is the conjunction of the results for its packets, except with
@@ -35,7 +35,9 @@ pub(super) fn compute_signed_digest(context: &SealContext, body: &[u8]) -> Diges
 pub fn verify_packets(context: &SealContext, packets: &[&[u8]]) -> bool {
     let mut verifier = batch::Verifier::new();
     for packet in packets {
-        if packet.len() != POSTED_PACKET_BYTES || has_small_order(read_key(packet)) {
+        if PacketSize::from_posted_length(packet.len()).is_none()
+            || has_small_order(read_key(packet))
+        {
             return false;
         }
         let signature = Signature::from_slice(&packet[PUBLIC_KEY_BYTES..BODY_OFFSET])
@@ -57,13 +59,16 @@ fn has_small_order(mut key: [u8; PUBLIC_KEY_BYTES]) -> bool {
     is_non_canonical || ENCODINGS.contains(&key)
 }
 
-/// Returns the mixed forms of the verified packets `posted`, concatenated. Any other input also
-/// gives [`MIXED_PACKET_BYTES`] for each packet.
+/// Returns the mixed forms of the verified packets `posted`, concatenated. An input of another
+/// length gives a standard packet.
 pub fn convert_packets(posted: &[&[u8]]) -> Vec<u8> {
-    let mut mixed = Vec::with_capacity(posted.len() * MIXED_PACKET_BYTES);
+    let mut mixed = Vec::with_capacity(posted.iter().map(|packet| packet.len()).sum());
     for (packet, element) in posted.iter().zip(convert_keys(posted)) {
         mixed.extend_from_slice(&element);
-        mixed.extend_from_slice(packet.last_chunk().unwrap_or(&[0; BODY_BYTES]));
+        mixed.extend_from_slice(match PacketSize::from_posted_length(packet.len()) {
+            Some(_) => &packet[BODY_OFFSET..],
+            None => &[0; BODY_BYTES],
+        });
     }
     mixed
 }

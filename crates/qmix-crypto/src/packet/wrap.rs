@@ -4,7 +4,7 @@ use rand::CryptoRng;
 use sha2::{Digest as _, Sha512};
 use zeroize::Zeroizing;
 
-use super::BODY_BYTES;
+use super::PacketSize;
 use super::cipher::wrap_body;
 use super::posted::compute_signed_digest;
 use crate::key_exchange::SenderChain;
@@ -22,7 +22,7 @@ use crate::{EnvelopeKeys, LayerContext, SealContext};
 /// also precomputes tables of them, which the process caches.
 ///
 /// # Panics
-/// If there is no envelope, an envelope has no layers, or a body does not have [`BODY_BYTES`].
+/// If there is no envelope, an envelope has no layers, or a body does not have a [`PacketSize`].
 pub fn wrap_packets(
     rng: &mut impl CryptoRng,
     envelopes: &[EnvelopeKeys],
@@ -46,7 +46,8 @@ fn wrap_block(
     let scalars = Zeroizing::new(Vec::from_iter(private_keys.iter().map(expand_private_key)));
     let keys = chain.derive_keys(&scalars);
     let wrap_packet = |(index, body): (usize, &Vec<u8>)| {
-        assert_eq!(body.len(), BODY_BYTES, "the length of body {index} is wrong");
+        let size = PacketSize::from_body_length(body.len());
+        assert!(size.is_some(), "the length of body {index} is wrong");
         let mut body = body.clone();
         keys.body_keys.iter().rev().for_each(|layer_keys| wrap_body(&layer_keys[index], &mut body));
         build_posted_packet(&private_keys[index], context, &body)
@@ -55,7 +56,7 @@ fn wrap_block(
 }
 
 /// Returns a posted packet with a new key and `body` as it is. The entry group accepts it if `body`
-/// has [`BODY_BYTES`], and it leaves the cascade as random bytes.
+/// has the cascade's [`PacketSize`], and it leaves the cascade as random bytes.
 pub fn sign_packet(rng: &mut impl CryptoRng, context: &SealContext, body: &[u8]) -> Vec<u8> {
     run_and_erase_stack(|| build_posted_packet(&generate_scalar(rng), context, body))
 }

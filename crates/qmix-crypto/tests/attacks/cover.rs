@@ -1,7 +1,7 @@
 //! Byzantine members compute what cover becomes at the layer whose key they lack, and subtract it.
 
 use curve25519_dalek::MontgomeryPoint;
-use qmix_crypto::packet::{MIXED_PACKET_BYTES, derive_cover, peel_packet};
+use qmix_crypto::packet::{MIXED_PACKET_BYTES, PacketSize, derive_cover, peel_packet};
 use qmix_crypto::{LayerSecret, hash_value};
 
 use crate::build_group;
@@ -38,7 +38,7 @@ fn count_predicted_outputs(hidden_layer: &LayerSecret, cover: &[u8]) -> usize {
 #[test]
 fn output_of_cover_is_unpredictable_unless_its_scalar_is_derived() {
     let hidden_layer = &build_group().1.secrets[0][0];
-    let mut cover = derive_cover(&SEAL_CONTEXT, BATCH, COVER_COUNT);
+    let mut cover = derive_cover(&SEAL_CONTEXT, BATCH, COVER_COUNT, PacketSize::STANDARD);
     assert_eq!(count_predicted_outputs(hidden_layer, &cover), 0);
 
     for (packet, value) in cover.chunks_mut(MIXED_PACKET_BYTES).zip(list_public_values()) {

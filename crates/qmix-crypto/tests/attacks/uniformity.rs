@@ -144,7 +144,7 @@ fn encode_control(rng: &mut ChaCha20Rng, flaw: Flaw, entry: &[u8]) -> Vec<u8> {
 fn tips_resemble_derived_cover_unless_the_encoding_omits_a_random_choice() {
     let (mut rng, cascade) = build_group();
     let (rng, ranges) = (&mut rng, SelectorRanges::new(1));
-    let cover = derive_cover(&SEAL_CONTEXT, 0, SAMPLE_COUNT);
+    let cover = derive_cover(&SEAL_CONTEXT, 0, SAMPLE_COUNT, PacketSize::STANDARD);
     let peeled = peel_layers(&cascade.secrets[0], &[cover.into()], None, 1);
     let derived_cover = Vec::from_iter(peeled.iter().map(|packet| packet.bytes()[32..].to_vec()));
     let entries = Vec::from_iter((0..SAMPLE_COUNT).map(|_| seal_cover(rng, &SEAL_CONTEXT, 0)));

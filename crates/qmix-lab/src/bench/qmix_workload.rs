@@ -68,8 +68,9 @@ pub(super) fn measure_qmix(packet_count: usize) -> Result<QmixTimes> {
         time_per_item(packet_count, || wrap_packets(rng, &envelopes, &bodies));
     let (input, verify_microseconds) = time_per_item(packet_count, || admit_packets(&packets));
     let input = input.context("a wrapped packet did not verify")?;
-    let (cover, cover_microseconds) =
-        time_per_item(packet_count, || derive_cover(&CONTEXT, 0, packet_count));
+    let (cover, cover_microseconds) = time_per_item(packet_count, || {
+        derive_cover(&CONTEXT, 0, packet_count, PacketSize::STANDARD)
+    });
     ensure!(
         cover.len() == packet_count * MIXED_PACKET_BYTES,
         "the cover has {} bytes",
@@ -132,7 +133,7 @@ fn measure_run(
     packets: &[Bytes],
     packet_count: usize,
 ) -> Result<(Vec<u8>, f64, f64)> {
-    let mode = LayerMode::WideBlock { exit_bucket_count: None };
+    let mode = LayerMode::WideBlock { size: PacketSize::STANDARD, exit_bucket_count: None };
     let compute_last_fragment = |sender| {
         let mut result = compute_run(layout, sender, mode, secrets, packets);
         (sender, result.fragments.swap_remove(secrets.len() - 1).1)

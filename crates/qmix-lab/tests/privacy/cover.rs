@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curve25519_dalek::MontgomeryPoint;
-use qmix_crypto::packet::{MIXED_PACKET_BYTES, derive_cover, hash_element};
+use qmix_crypto::packet::{MIXED_PACKET_BYTES, PacketSize, derive_cover, hash_element};
 use qmix_crypto::{BUCKET_ENTRY_BYTES, get_entry_bucket};
 use qmix_protocol::filter::ReplayFilter;
 use qmix_protocol::{BatchNumber, Epoch, MemberIndex};
@@ -43,7 +43,12 @@ fn tip_among_the_attackers_packets_has_a_minimum_batch_of_honest_cover() {
 fn cover_cannot_be_played_into_an_earlier_batch() {
     let mut group = Group::start();
     // Anyone can compute the cover of batch 2, and the keys that have its elements.
-    let cover = derive_cover(&group.committee.get_seal_context(Epoch(0)), 2, MIN_BATCH_SIZE);
+    let cover = derive_cover(
+        &group.committee.get_seal_context(Epoch(0)),
+        2,
+        MIN_BATCH_SIZE,
+        PacketSize::STANDARD,
+    );
     let bystander = group.build_tip();
     let build_copy = |packet: &[u8]| {
         let (element, body) = packet.split_first_chunk().unwrap();

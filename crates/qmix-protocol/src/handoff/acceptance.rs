@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use qmix_crypto::packet::MIXED_PACKET_BYTES;
 use qmix_crypto::{BlsSignature, Digest, HandoffKey};
 
 use super::decryption::Decryption;
@@ -29,7 +28,7 @@ struct Incoming {
     /// What the first verified upstream certificate, or the member's earlier signature, names.
     offer: Option<AcceptanceStatement>,
     /// The size of the batch according to the upstream certificate, or 0.
-    packet_count: u32,
+    byte_count: usize,
     decryption: Decryption,
     data: Option<(Digest, Blob)>,
     pending_store_count: usize,
@@ -147,7 +146,8 @@ impl Acceptor {
             }
             let (position, digest) = (statement.position, statement.output_digest);
             incoming.offer = Some(AcceptanceStatement { position, digest });
-            incoming.packet_count = statement.packet_count;
+            incoming.byte_count =
+                statement.packet_count as usize * context.committee().packet_size.mixed_length();
             context.finish_stage(batch, "offer");
         }
         true
@@ -310,7 +310,7 @@ impl Acceptor {
                 && incoming.get_data().is_none()
             {
                 if incoming.decryption.needs_ciphertext() {
-                    let byte_count = incoming.packet_count as usize * MIXED_PACKET_BYTES;
+                    let byte_count = incoming.byte_count;
                     missing
                         .push(Missing::pushed(ObjectId::Batch(batch, Part::Handoff), byte_count));
                 }

@@ -6,7 +6,7 @@ use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use qmix_crypto::packet::verify_packets;
+use qmix_crypto::packet::{PacketSize, verify_packets};
 use qmix_crypto::{Chunk, Digest, MerkleTree, hash_packet, hash_value};
 
 use crate::api::ReceiptStatement;
@@ -17,7 +17,7 @@ use crate::encoding::encode;
 use crate::ids::{BatchNumber, Epoch, MemberIndex};
 use crate::packet_format::PacketFormat;
 
-/// Upper bound on the packets of one block: about 0.7 MB.
+/// Upper bound on the standard packets of one block: about 0.7 MB.
 pub const MAX_BLOCK_PACKET_COUNT: usize = 320;
 
 /// A signature on a header states that the signer has verified and fsynced the block, and that it has
@@ -155,8 +155,10 @@ impl Block {
     /// suffices for a block on the certified chain, whose packets f+1 honest members have verified.
     pub(crate) fn verify(self, packet_length: usize) -> Option<VerifiedBlock> {
         let bytes = self.packets.bytes();
+        let max_count = PacketSize::from_posted_length(packet_length)
+            .map_or(MAX_BLOCK_PACKET_COUNT, |size| size.scale_count(MAX_BLOCK_PACKET_COUNT));
         let is_valid = bytes.len().is_multiple_of(packet_length)
-            && (1..=MAX_BLOCK_PACKET_COUNT).contains(&(bytes.len() / packet_length))
+            && (1..=max_count).contains(&(bytes.len() / packet_length))
             && MerkleTree::new(bytes.chunks(packet_length).map(hash_packet).collect()).root()
                 == self.header.root;
         is_valid.then_some(VerifiedBlock(self))

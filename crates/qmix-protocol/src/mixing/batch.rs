@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use qmix_crypto::LayerSecret;
-use qmix_crypto::packet::MIXED_PACKET_BYTES;
 
 use super::input::prepare_input;
 use super::layers::{LayerMode, compute_run, merge_slices};
@@ -113,7 +112,7 @@ impl Batch {
             let secrets: Option<Vec<_>> = layers.map(|layer| secrets[layer].clone()).collect();
             let Some(secrets) = secrets else { return true };
             let packets = std::mem::take(packets);
-            let packet_count = count_bytes(&packets) / MIXED_PACKET_BYTES;
+            let packet_count = count_bytes(&packets) / committee.packet_size.mixed_length();
             let is_decoding = context.downstream().is_none()
                 && usize::from(step) + secrets.len() == layout.layer_count();
             let work = Work {

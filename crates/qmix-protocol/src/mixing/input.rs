@@ -2,9 +2,7 @@
 
 use bytes::Bytes;
 use qmix_crypto::hash_packet;
-use qmix_crypto::packet::{
-    MIXED_PACKET_BYTES, POSTED_PACKET_BYTES, convert_packets, derive_cover, hash_element,
-};
+use qmix_crypto::packet::{PacketSize, convert_packets, derive_cover, hash_element};
 use rayon::prelude::*;
 
 use super::slices::cut_slices;
@@ -26,7 +24,7 @@ pub fn prepare_input(
 ) -> (Blob, Vec<Vec<Bytes>>) {
     let (committee, group_count) = (&config.signer.committee, config.committees.len());
     let (batch, min_batch_size) = (position.number, config.parameters.min_batch_size);
-    let mut cover_count = 0;
+    let (mut cover_count, size) = (0, committee.packet_size);
     let filtered = match format {
         PacketFormat::V1 => {
             let length = committee.layout.get_packet_length(group_count - committee.group.index());
@@ -37,18 +35,18 @@ pub fn prepare_input(
                 cover_count = min_batch_size as usize;
                 let context = committee.get_seal_context(position.epoch);
                 let (cover, ()) = rayon::join(
-                    || derive_cover(&context, batch.0, cover_count),
-                    || input.par_iter_mut().for_each(convert_block),
+                    || derive_cover(&context, batch.0, cover_count, size),
+                    || input.par_iter_mut().for_each(|block| convert_block(block, size)),
                 );
                 input.push(cover.into());
             }
-            filter.filter_batch(batch, &input, MIXED_PACKET_BYTES, hash_element)
+            filter.filter_batch(batch, &input, size.mixed_length(), hash_element)
         }
     };
     let slices = cut_slices(&filtered, cover_count, min_batch_size, group_count, committee.layout);
     (filtered.hashes, slices)
 }
 
-fn convert_block(block: &mut Bytes) {
-    *block = convert_packets(&Vec::from_iter(block.chunks_exact(POSTED_PACKET_BYTES))).into();
+fn convert_block(block: &mut Bytes, size: PacketSize) {
+    *block = convert_packets(&Vec::from_iter(block.chunks_exact(size.posted_length()))).into();
 }

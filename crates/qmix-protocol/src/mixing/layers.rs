@@ -1,7 +1,7 @@
 //! The computations of the layers, which run as jobs.
 
 use bytes::Bytes;
-use qmix_crypto::packet::{MIXED_PACKET_BYTES, SelectorRanges, start_peeler};
+use qmix_crypto::packet::{PacketSize, SelectorRanges, start_peeler};
 use qmix_crypto::{
     BUCKET_ENTRY_BYTES, LayerLayout, LayerSecret, gather_chunks, get_entry_bucket, sort_packets,
 };
@@ -20,7 +20,7 @@ pub enum LayerMode {
     /// Format 1. `envelope_count` is the number of groups from this one to the exit.
     Tagged { envelope_count: usize },
     /// Format 2. With `exit_bucket_count`, the last layer decodes the bodies into bucket entries.
-    WideBlock { exit_bucket_count: Option<u32> },
+    WideBlock { size: PacketSize, exit_bucket_count: Option<u32> },
 }
 
 impl LayerMode {
@@ -29,8 +29,16 @@ impl LayerMode {
         match format {
             PacketFormat::V1 => Self::Tagged { envelope_count },
             PacketFormat::V2 { bucket_count } => {
-                Self::WideBlock { exit_bucket_count: (envelope_count == 1).then_some(bucket_count) }
+                let exit_bucket_count = (envelope_count == 1).then_some(bucket_count);
+                Self::WideBlock { size: config.signer.committee.packet_size, exit_bucket_count }
             }
+        }
+    }
+
+    fn get_packet_size(self) -> PacketSize {
+        match self {
+            Self::Tagged { .. } => PacketSize::STANDARD,
+            Self::WideBlock { size, .. } => size,
         }
     }
 }
@@ -48,8 +56,8 @@ pub fn compute_run(
             let length = layout.get_peeled_length(envelope_count, secrets[0].layer());
             qmix_crypto::format1::start_peeler(secrets, packets, length)
         }
-        LayerMode::WideBlock { exit_bucket_count } => {
-            start_peeler(secrets, packets, exit_bucket_count.map(SelectorRanges::new))
+        LayerMode::WideBlock { size, exit_bucket_count } => {
+            start_peeler(secrets, packets, exit_bucket_count.map(SelectorRanges::new), size)
         }
     };
     let mut result = RunResult::default();
@@ -60,7 +68,8 @@ pub fn compute_run(
         }
         let code = ErasureCode::for_step(layout, step);
         // A coded shard then has the size of an output chunk, and needs no padding.
-        let chunk_packet_count = code.required_shard_count * CHUNK_PACKET_COUNT;
+        let chunk_packet_count =
+            code.required_shard_count * mode.get_packet_size().scale_count(CHUNK_PACKET_COUNT);
         let encoded_chunks = peeler.visit_chunks_and_peel(chunk_packet_count, |chunk| {
             encode_chunk(code, chunk, own_index)
         });
@@ -76,17 +85,22 @@ pub fn merge_slices(layout: LayerLayout, mode: LayerMode, slice_outputs: &[Bytes
         LayerMode::Tagged { envelope_count } => {
             (layout.get_packet_length(envelope_count - 1), None)
         }
-        LayerMode::WideBlock { exit_bucket_count: None } => (MIXED_PACKET_BYTES, None),
-        LayerMode::WideBlock { exit_bucket_count } => (BUCKET_ENTRY_BYTES, exit_bucket_count),
+        LayerMode::WideBlock { size, exit_bucket_count: None } => (size.mixed_length(), None),
+        LayerMode::WideBlock { exit_bucket_count, .. } => (BUCKET_ENTRY_BYTES, exit_bucket_count),
     };
     let packets = slice_outputs.iter().flat_map(|slice| slice.chunks_exact(packet_length));
-    let packet_count = packets.clone().count() as u32;
+    // The exit sorts the entries of a large packet separately, so its output is like any other.
+    let (items_per_packet, chunk_item_count) = match (mode.get_packet_size(), bucket_count) {
+        (size, Some(_)) => (size.entry_count(), CHUNK_PACKET_COUNT),
+        (size, None) => (1, size.scale_count(CHUNK_PACKET_COUNT)),
+    };
+    let packet_count = (packets.clone().count() / items_per_packet) as u32;
     let has_recipient = |entry: &&[u8]| {
         let bucket = get_entry_bucket(entry);
         bucket_count.is_none_or(|count| bucket < count || bucket == REPLY_BUCKET.0)
     };
     let chunks = sort_packets(packets.filter(has_recipient), |sorted| {
-        gather_chunks(sorted, CHUNK_PACKET_COUNT)
+        gather_chunks(sorted, chunk_item_count)
     });
     (Blob { chunks }, packet_count)
 }

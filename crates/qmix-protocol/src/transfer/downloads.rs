@@ -3,8 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use qmix_crypto::packet::MIXED_PACKET_BYTES;
-
 use super::assembly::Assembly;
 use super::route::{Senders, get_join, get_senders, is_push_receiver};
 use super::{Header, JobOutput, Message, Missing, ObjectId, Part};
@@ -146,7 +144,7 @@ fn compute_unreserved_limit(context: &Context) -> usize {
     let wait_ms = parameters.max_batch_wait_ms.max(parameters.min_batch_interval_ms);
     let seconds = UNRESERVED_WAIT_COUNT * f64::from(wait_ms) / 1e3;
     let packet_count = parameters.compute_peak_packet_rate(committee.layout) * seconds;
-    let byte_count = (packet_count * MIXED_PACKET_BYTES as f64) as usize;
+    let byte_count = (packet_count * committee.packet_size.mixed_length() as f64) as usize;
     (byte_count / committee.fault_count()).min(MAX_UNRESERVED_BYTES)
 }
 

@@ -3,8 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use qmix_crypto::packet::MIXED_PACKET_BYTES;
-
 use super::route::is_push_receiver;
 use super::{ObjectId, SendKind};
 use crate::context::Context;
@@ -54,9 +52,10 @@ impl RequestBudgets {
         let (budget, now) = (self.peers.entry(peer).or_default(), context.now);
         let layout = context.committee().layout;
         let packet_rate = context.get_current_parameters().compute_peak_packet_rate(layout);
+        let packet_length = context.committee().packet_size.mixed_length();
         // The time in which the cascade admits `byte_count` bytes.
         let cost =
-            Duration::from_secs_f64(byte_count as f64 / (packet_rate * MIXED_PACKET_BYTES as f64));
+            Duration::from_secs_f64(byte_count as f64 / (packet_rate * packet_length as f64));
         if kind == SendKind::First {
             let is_urgent = if let ObjectId::Block { .. } = object {
                 let cost = cost.div_f64(count_block_fetch_copies(layout));

@@ -105,7 +105,7 @@ impl Gateway {
     fn is_block_due(&self, context: &mut Context) -> bool {
         match self.queue.len() {
             0 => false,
-            MAX_BLOCK_PACKET_COUNT.. => true,
+            count if count >= get_block_capacity(context) => true,
             _ => self.last_cut_at.is_none_or(|time| context.is_due(time + BLOCK_INTERVAL)),
         }
     }
@@ -116,7 +116,7 @@ impl Gateway {
         while self.is_block_due(context) {
             let (packets, requests): (Vec<_>, Vec<_>) =
                 std::iter::from_fn(|| self.queue.pop_first())
-                    .take(MAX_BLOCK_PACKET_COUNT)
+                    .take(get_block_capacity(context))
                     .map(|(hash, (packet, ids))| ((hash, packet), ids))
                     .unzip();
             self.queued_request_count -= requests.iter().map(|ids| ids.len() as u64).sum::<u64>();
@@ -239,4 +239,8 @@ fn build_receipt_request(lane: &Lane, low_height: u64) -> Option<Message> {
     let heights = (low_height..certificate.header.height).rev();
     let ancestors = heights.map_while(|height| lane.get_header(height)).collect();
     Some(Message::RequestReceipts { certificate, ancestors })
+}
+
+fn get_block_capacity(context: &Context) -> usize {
+    context.committee().packet_size.scale_count(MAX_BLOCK_PACKET_COUNT)
 }

@@ -4,7 +4,7 @@ use std::hint::black_box;
 use std::time::Duration;
 
 use bytes::Bytes;
-use qmix_crypto::packet::{derive_cover, peel_layers};
+use qmix_crypto::packet::{PacketSize, derive_cover, peel_layers};
 use qmix_crypto::{Digest, LayerContext, LayerLayout, LayerSeed, SealContext, hash_bytes};
 use qmix_protocol::directory::Parameters;
 use qmix_protocol::directory::capacity::PacketWork;
@@ -42,7 +42,7 @@ fn measure_costs(layout: LayerLayout) -> PacketCosts {
     let context = LayerContext { network: Digest::default(), cascade: 0, group: 0, epoch: 0 };
     let secrets = [LayerSeed::from_bytes([0; 32]).derive_secret(&context, layout, 0)];
     let context = SealContext { network: context.network, cascade: 0, epoch: 0 };
-    let input = [Bytes::from(derive_cover(&context, 1, SAMPLE_PACKET_COUNT))];
+    let input = [Bytes::from(derive_cover(&context, 1, SAMPLE_PACKET_COUNT, PacketSize::STANDARD))];
     PacketCosts {
         peel_seconds: measure_seconds_per_packet(|| {
             peel_layers(&secrets, &input, None, SAMPLE_PACKET_COUNT)
