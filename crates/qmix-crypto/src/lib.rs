@@ -20,6 +20,7 @@ mod merkle;
 mod one_time;
 mod one_time_cipher;
 pub mod packet;
+mod parallel;
 mod peeler;
 pub mod primitives;
 mod reply;
@@ -45,7 +46,8 @@ pub use mailbox::{
 };
 pub use merkle::{MerkleProof, MerkleTree};
 pub use one_time::{OneTimePublicKey, OneTimeSecret};
+pub use parallel::get_min_task_length;
 pub use peeler::Peeler;
 pub use reply::{MAX_REPLY_TEXT_BYTES, ReplySeed, SealedReply};
-pub use sort::{MIN_TASK_PACKET_COUNT, gather_chunks, sort_packets};
+pub use sort::{gather_chunks, sort_packets};
 pub use x25519::get_x25519_backend_name;

@@ -1,21 +1,24 @@
 //! The passage of a slice through consecutive layers, for both packet formats.
 //!
-//! One parallel pass for each layer copies a chunk of the sorted packets, shows it to the caller,
-//! and removes the next layer while the chunk is in the cache. See `journal/relay-cpu-time.md`.
+//! A packet stays at one address. The pass of each layer shows the caller a copy of each chunk of the
+//! sorted packets, and removes the next layer while those are in the cache.
+//! See `journal/relay-cpu-time.md`.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use rayon::prelude::*;
 
 use crate::LayerSecret;
 use crate::key_exchange::{BlockKeys, PacketKeys, derive_holder_keys};
+use crate::parallel::{get_min_task_length, map_with_workers};
 use crate::secret::{erase_items, run_and_erase_stack};
-use crate::sort::{MIN_TASK_PACKET_COUNT, sort_labeled_packets, sort_packets};
+use crate::sort::{sort_indices, sort_packets};
 use crate::x25519::BLOCK_POINT_COUNT;
 
 /// What a packet format does with a packet at one layer.
-pub(crate) trait LayerFormat: Sync {
+pub(crate) trait LayerFormat: Send + Sync {
     /// Returns whether a group's last layer outputs an element.
     fn keeps_last_element(&self) -> bool;
 
@@ -26,13 +29,10 @@ pub(crate) trait LayerFormat: Sync {
 
 /// Packets on their way through consecutive layers, which can be read after each layer.
 pub struct Peeler {
-    format: Box<dyn LayerFormat>,
-    /// Indexed by block of input packets, then by layer.
-    keys: Vec<Vec<BlockKeys>>,
+    format: Arc<dyn LayerFormat>,
+    packet_length: usize,
     remaining_layers: Range<usize>,
-    buffers: Vec<PacketBuffer>,
-    /// The buffers of the previous layer, which the next pass overwrites.
-    spare_buffers: Vec<PacketBuffer>,
+    blocks: Vec<Block>,
 }
 
 impl Peeler {
@@ -44,22 +44,16 @@ impl Peeler {
         inputs: &[Bytes],
         packet_length: usize,
     ) -> Self {
-        let packets =
-            Vec::from_iter(inputs.iter().flat_map(|input| input.chunks_exact(packet_length)));
-        let start_block = |(block_index, block): (usize, &[&[u8]])| {
-            let keys = derive_holder_keys(secrets, block, format.keeps_last_element());
-            let labeled = block.iter().copied().zip(block_index * BLOCK_POINT_COUNT..);
-            let mut buffer = PacketBuffer::default();
-            buffer.copy_packets(&Vec::from_iter(labeled));
-            if let Some(keys) = keys.first() {
-                buffer.peel_layer(&format, |index| keys.get_packet_keys(index % BLOCK_POINT_COUNT));
-            }
-            (keys, buffer)
-        };
-        let (keys, buffers) =
-            packets.par_chunks(BLOCK_POINT_COUNT).enumerate().map(start_block).unzip();
-        let (format, remaining_layers) = (Box::new(format), 1..secrets.len());
-        Self { format, keys, remaining_layers, buffers, spare_buffers: Vec::new() }
+        let packets = Vec::from_iter(inputs.iter().flat_map(|input| {
+            input.chunks_exact(packet_length).map(|packet| input.slice_ref(packet))
+        }));
+        let (format, remaining_layers) = (Arc::new(format), 1..secrets.len());
+        let (shared_format, secrets) = (format.clone(), secrets.to_vec());
+        let blocks = map_with_workers(packets.len().div_ceil(BLOCK_POINT_COUNT), move |index| {
+            let packets = packets[index * BLOCK_POINT_COUNT..].iter().take(BLOCK_POINT_COUNT);
+            Block::new(&*shared_format, &secrets, &Vec::from_iter(packets.map(|item| &item[..])))
+        });
+        Self { format, packet_length, remaining_layers, blocks }
     }
 
     /// Calls `visitor` with each chunk of `chunk_packet_count` sorted packets (the last may have
@@ -72,28 +66,24 @@ impl Peeler {
         chunk_packet_count: usize,
         visitor: impl Fn(&[u8]) -> Output + Sync,
     ) -> Vec<Output> {
-        let (layer, keys, format) = (self.remaining_layers.next(), &self.keys, &*self.format);
-        let process_chunk = |(packets, buffer): (&[(&[u8], usize)], &mut PacketBuffer)| {
-            buffer.copy_packets(packets);
-            let output = visitor(&buffer.bytes);
+        let (layer, format) = (self.remaining_layers.next(), &*self.format);
+        let chunk_length = chunk_packet_count * self.packet_length;
+        let mut slots =
+            Vec::from_iter(self.blocks.iter_mut().flat_map(Block::iter_slots).map(Some));
+        let indices = sort_indices(slots.iter().flatten().map(Slot::get_packet));
+        let mut sorted = Vec::from_iter(indices.iter().filter_map(|&index| slots[index].take()));
+        let process_chunk = |chunk: &mut Vec<u8>, slots: &mut [Slot]| {
+            chunk.clear();
+            slots.iter().for_each(|slot| chunk.extend_from_slice(slot.get_packet()));
             if let Some(layer) = layer {
-                buffer.peel_layer(format, |index| {
-                    keys[index / BLOCK_POINT_COUNT][layer]
-                        .get_packet_keys(index % BLOCK_POINT_COUNT)
-                });
+                peel_slots(format, slots, layer);
             }
-            output
+            visitor(chunk)
         };
-        let packets = self.buffers.iter().flat_map(PacketBuffer::iter_packets);
-        let outputs = sort_labeled_packets(packets, |sorted| {
-            let chunks = sorted.par_chunks(chunk_packet_count);
-            self.spare_buffers.resize_with(chunks.len(), PacketBuffer::default);
-            let min_chunk_count = MIN_TASK_PACKET_COUNT.div_ceil(chunk_packet_count);
-            let tasks = chunks.zip(&mut self.spare_buffers).with_min_len(min_chunk_count);
-            tasks.map(process_chunk).collect()
-        });
-        std::mem::swap(&mut self.buffers, &mut self.spare_buffers);
-        outputs
+        (sorted.par_chunks_mut(chunk_packet_count))
+            .with_min_len(get_min_task_length(chunk_length))
+            .map_init(|| Vec::with_capacity(chunk_length), process_chunk)
+            .collect()
     }
 
     /// Removes the remaining layers, and calls `visitor` with the packets, sorted as byte strings.
@@ -102,68 +92,71 @@ impl Peeler {
         while !self.remaining_layers.is_empty() {
             self.visit_chunks_and_peel(BLOCK_POINT_COUNT, |_| ());
         }
-        let packets = self.buffers.iter().flat_map(PacketBuffer::iter_packets);
-        sort_packets(packets.map(|(packet, _)| packet), visitor)
+        let slots = Vec::from_iter(self.blocks.iter_mut().flat_map(Block::iter_slots));
+        sort_packets(slots.iter().map(Slot::get_packet), visitor)
     }
 }
 
-/// A few packets, which one thread peels in place.
-#[derive(Default)]
-struct PacketBuffer {
+/// Consecutive packets of the input, whose key exchanges are computed together.
+struct Block {
     bytes: Vec<u8>,
-    /// For each packet, its range in `bytes` and its index in the peeler's input.
-    packets: Vec<(Range<usize>, usize)>,
+    /// For each packet, its range within its equal share of `bytes`, or `None` if a layer dropped it.
+    ranges: Vec<Option<Range<usize>>>,
+    /// Indexed by layer.
+    keys: Vec<BlockKeys>,
 }
 
-impl PacketBuffer {
-    /// Replaces the content with the concatenation of `packets`.
-    fn copy_packets(&mut self, packets: &[(&[u8], usize)]) {
-        let byte_count = packets.iter().map(|(packet, _)| packet.len()).sum();
-        // A reallocation would leave the old content behind.
-        if self.bytes.capacity() < byte_count || self.packets.capacity() < packets.len() {
-            let bytes = Vec::with_capacity(byte_count);
-            *self = Self { bytes, packets: Vec::with_capacity(packets.len()) };
+impl Block {
+    /// Removes the first layer from `packets`, which must not be empty.
+    fn new(format: &dyn LayerFormat, secrets: &[LayerSecret], packets: &[&[u8]]) -> Self {
+        let keys = derive_holder_keys(secrets, packets, format.keeps_last_element());
+        let ranges = packets.iter().map(|packet| Some(0..packet.len())).collect();
+        let mut block = Self { bytes: packets.concat(), ranges, keys };
+        if !secrets.is_empty() {
+            peel_slots(format, &mut Vec::from_iter(block.iter_slots()), 0);
         }
-        self.bytes.clear();
-        self.packets.clear();
-        for &(packet, input_index) in packets {
-            self.packets.push((self.bytes.len()..self.bytes.len() + packet.len(), input_index));
-            self.bytes.extend_from_slice(packet);
-        }
+        block
     }
 
-    /// Must follow [`Self::copy_packets`]. `get_keys` receives a packet's input index.
-    fn peel_layer<'a>(
-        &mut self,
-        format: &dyn LayerFormat,
-        get_keys: impl Fn(usize) -> PacketKeys<'a>,
-    ) {
-        let mut remaining_bytes = &mut self.bytes[..];
-        let packets = self.packets.iter().map(|(range, input_index)| {
-            let packet = remaining_bytes.split_off_mut(..range.len());
-            (packet.expect("the ranges are consecutive"), get_keys(*input_index))
-        });
-        let packets = packets.collect();
-        let mut outputs = run_and_erase_stack(|| format.peel_packets(packets)).into_iter();
-        self.packets.retain_mut(|(range, _)| {
-            let Some(output) = outputs.next().flatten() else { return false };
-            *range = range.start + output.start..range.start + output.end;
-            true
-        });
-    }
-
-    fn iter_packets(&self) -> impl Iterator<Item = (&[u8], usize)> {
-        self.packets.iter().map(|(range, input_index)| (&self.bytes[range.clone()], *input_index))
+    /// Iterates over the packets that no layer has dropped.
+    fn iter_slots(&mut self) -> impl Iterator<Item = Slot<'_>> {
+        let (slot_length, keys) = (self.bytes.len() / self.ranges.len(), &self.keys[..]);
+        (self.bytes.chunks_mut(slot_length).zip(&mut self.ranges).enumerate())
+            .filter(|(_, (_, range))| range.is_some())
+            .map(move |(index, (bytes, range))| Slot { bytes, range, keys, index })
     }
 }
 
-impl Drop for PacketBuffer {
-    /// The outputs are in the order of the layer's input, so a freed buffer could outlive the epoch's
-    /// keys as a record of the permutation.
+impl Drop for Block {
+    /// The outputs are in the order of the input, so a freed buffer could outlive the epoch's keys as
+    /// a record of the permutation.
     fn drop(&mut self) {
-        self.bytes.resize(self.bytes.capacity(), 0);
-        self.packets.resize(self.packets.capacity(), (0..0, 0));
         erase_items(&mut self.bytes, 0);
-        erase_items(&mut self.packets, (0..0, 0));
+    }
+}
+
+/// The packet at `index` of a [`Block`].
+struct Slot<'a> {
+    bytes: &'a mut [u8],
+    range: &'a mut Option<Range<usize>>,
+    keys: &'a [BlockKeys],
+    index: usize,
+}
+
+impl Slot<'_> {
+    fn get_packet(&self) -> &[u8] {
+        &self.bytes[self.range.clone().unwrap_or_default()]
+    }
+}
+
+fn peel_slots(format: &dyn LayerFormat, slots: &mut [Slot], layer: usize) {
+    let packets = Vec::from_iter(slots.iter_mut().map(|slot| {
+        let packet = &mut slot.bytes[slot.range.clone().unwrap_or_default()];
+        (packet, slot.keys[layer].get_packet_keys(slot.index))
+    }));
+    let outputs = run_and_erase_stack(|| format.peel_packets(packets));
+    for (slot, output) in slots.iter_mut().zip(outputs) {
+        let start = slot.range.as_ref().map_or(0, |range| range.start);
+        *slot.range = output.map(|output| start + output.start..start + output.end);
     }
 }

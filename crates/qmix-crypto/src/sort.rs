@@ -1,51 +1,43 @@
 //! The sort that shuffles a batch.
 
 use rayon::prelude::*;
+use zeroize::Zeroizing;
 
 use crate::Chunk;
+use crate::parallel::get_min_task_length;
 use crate::secret::erase_items;
-
-/// The least number of packets that a thread copies and hashes in one task. Waking a thread costs as
-/// much as 50 packets.
-pub const MIN_TASK_PACKET_COUNT: usize = 256;
 
 /// Calls `visitor` with `packets` sorted as byte strings, and erases the permutation.
 pub fn sort_packets<'a, Output>(
     packets: impl Iterator<Item = &'a [u8]>,
     visitor: impl FnOnce(&[&[u8]]) -> Output,
 ) -> Output {
-    sort_items(packets, |packet| packet, visitor)
-}
-
-/// Like [`sort_packets`], for packets that each have a label.
-pub(crate) fn sort_labeled_packets<'a, Output>(
-    packets: impl Iterator<Item = (&'a [u8], usize)>,
-    visitor: impl FnOnce(&[(&[u8], usize)]) -> Output,
-) -> Output {
-    sort_items(packets, |item| item.0, visitor)
-}
-
-fn sort_items<Item: Copy + Default + Ord, Output>(
-    items: impl Iterator<Item = Item>,
-    get_packet: impl Fn(&Item) -> &[u8],
-    visitor: impl FnOnce(&[Item]) -> Output,
-) -> Output {
-    // The prefix decides nearly all comparisons without a cache miss. Packets that share it are
-    // compared in full, so the worst case remains O(n log n) comparisons.
-    let mut keyed = Vec::from_iter(items.map(|item| (read_prefix(get_packet(&item)), item)));
-    keyed.sort_unstable();
-    let mut sorted = Vec::from_iter(keyed.iter().map(|&(_, item)| item));
+    let packets = Vec::from_iter(packets);
+    let indices = sort_indices(packets.iter().copied());
+    let mut sorted = Vec::from_iter(indices.iter().map(|&index| packets[index]));
     let output = visitor(&sorted);
     // The addresses of the sorted packets give the permutation.
-    erase_items(&mut keyed, Default::default());
-    erase_items(&mut sorted, Default::default());
+    erase_items(&mut sorted, &[]);
     output
+}
+
+/// Returns the indices of `packets`, in ascending order of those as byte strings.
+pub(crate) fn sort_indices<'a>(packets: impl Iterator<Item = &'a [u8]>) -> Zeroizing<Vec<usize>> {
+    // The prefix decides nearly all comparisons without a cache miss. Packets that share it are
+    // compared in full, so the worst case remains O(n log n) comparisons.
+    let keyed = packets.enumerate().map(|(index, packet)| (read_prefix(packet), packet, index));
+    let mut keyed = Vec::from_iter(keyed);
+    keyed.sort_unstable();
+    let indices = Zeroizing::new(keyed.iter().map(|&(.., index)| index).collect());
+    erase_items(&mut keyed, Default::default());
+    indices
 }
 
 /// Copies `packets` into chunks of `chunk_packet_count` packets; the last may have fewer.
 pub fn gather_chunks(packets: &[&[u8]], chunk_packet_count: usize) -> Vec<Chunk> {
     let chunks = packets.par_chunks(chunk_packet_count);
-    let tasks = chunks.with_min_len(MIN_TASK_PACKET_COUNT.div_ceil(chunk_packet_count));
+    let chunk_length = chunk_packet_count * packets.first().map_or(0, |packet| packet.len());
+    let tasks = chunks.with_min_len(get_min_task_length(chunk_length));
     tasks.map(|packets| Chunk::new(packets.concat().into())).collect()
 }
 

@@ -6,7 +6,7 @@
 //! the whole chunk.
 
 use bytes::Bytes;
-use qmix_crypto::{Chunk, LayerLayout};
+use qmix_crypto::{Chunk, LayerLayout, get_min_task_length};
 use rayon::prelude::*;
 use reed_solomon_simd::engine::{DefaultEngine, Engine, GF_MODULUS, GfElement, tables, utils};
 
@@ -19,8 +19,6 @@ use crate::message::transfer::{ChunkSummary, Header, ObjectId, Part};
 const SHARD_ALIGNMENT_BYTES: usize = 64;
 /// An interpolation takes this many blocks at a time, so that they stay in the L1 cache.
 const TILE_BLOCK_COUNT: usize = 64;
-/// A thread encodes at least this many chunks, which take longer than waking it.
-const MIN_TASK_CHUNK_COUNT: usize = 32;
 
 type Block = [u8; SHARD_ALIGNMENT_BYTES];
 /// A member's index and its shard, whose trailing zeros may be left out.
@@ -69,7 +67,8 @@ pub struct Fragment {
 
 impl Fragment {
     pub fn encode(blob: &Blob, code: ErasureCode, sender: MemberIndex) -> Self {
-        let chunks = blob.chunks.par_iter().with_min_len(MIN_TASK_CHUNK_COUNT);
+        let chunk_length = blob.chunks.first().map_or(0, |chunk| chunk.bytes().len());
+        let chunks = blob.chunks.par_iter().with_min_len(get_min_task_length(chunk_length));
         let shards = chunks.map(|chunk| encode_shard(code, chunk.bytes(), sender)).collect();
         Self { header: Header(blob.chunks.iter().map(ChunkSummary::from).collect()), shards }
     }

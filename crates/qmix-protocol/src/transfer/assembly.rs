@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use qmix_crypto::{Chunk, LayerLayout};
+use qmix_crypto::{Chunk, LayerLayout, get_min_task_length};
 use rayon::prelude::*;
 
 use super::{Header, ObjectId};
@@ -71,7 +71,10 @@ impl DecodingTask {
             skipped: Vec::new(),
             faulty_senders: MemberSet::EMPTY,
         };
-        let results = self.shards.par_chunks_mut(CHUNKS_PER_TASK).map(|task| {
+        let chunk_length = header.0.first().map_or(0, |chunk| chunk.length as usize);
+        let min_length = get_min_task_length(CHUNKS_PER_TASK * chunk_length);
+        let tasks = self.shards.par_chunks_mut(CHUNKS_PER_TASK).with_min_len(min_length);
+        let results = tasks.map(|task| {
             let mut result = create_result();
             for (index, shards) in task {
                 // After a failure the object needs another sender anyway.

@@ -1,7 +1,7 @@
 //! Runs a member's jobs, those of the oldest batch first.
 //!
-//! A job starts on its own thread and spreads its work over the global rayon pool, so a job that
-//! needs no parallelism never waits for that pool.
+//! A job starts on its own thread and shares its longer parts with the global rayon pool, so a job
+//! that needs no parallelism never waits for that pool.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -61,25 +61,36 @@ impl JobScheduler {
                 Job::BACKGROUND => BACKGROUND_SLOT_COUNT,
                 _ => rayon::current_num_threads(),
             };
-            let keys = (*priorities.start(), 0)..=(*priorities.end(), u64::MAX);
-            while !self.scope.is_cancelled()
-                && state.running_counts[class_index] < slot_count
-                && let Some((_, job)) = state.waiting.extract_if(keys.clone(), |_, _| true).next()
+            while state.running_counts[class_index] < slot_count
+                && let Some(job) = self.take_job(state, class_index)
             {
                 state.running_counts[class_index] += 1;
                 let scheduler = self.clone();
-                self.scope.spawn_blocking(move || scheduler.run_job(class_index, job));
+                self.scope.spawn_blocking(move || scheduler.run_slot(class_index, job));
             }
         }
     }
 
-    fn run_job(self: Arc<Self>, class_index: usize, job: Job) {
-        let reader = TimedReader { reader: self.blobs.create_reader(), disk: &self.services.disk };
-        let output = (job.function)(&reader);
-        self.inputs.push_local(Input::JobFinished(output));
-        let mut state = self.state.lock();
-        state.running_counts[class_index] -= 1;
-        self.start_jobs(&mut state);
+    fn take_job(&self, state: &mut JobState, class_index: usize) -> Option<Job> {
+        let priorities = &CLASSES[class_index];
+        let keys = (*priorities.start(), 0)..=(*priorities.end(), u64::MAX);
+        let mut jobs = state.waiting.extract_if(keys, |_, _| !self.scope.is_cancelled());
+        jobs.next().map(|(_, job)| job)
+    }
+
+    /// Runs `job`, and then the waiting ones of its class, which thus need no other thread to wake.
+    fn run_slot(&self, class_index: usize, mut job: Job) {
+        loop {
+            let (reader, disk) = (self.blobs.create_reader(), &self.services.disk);
+            let output = (job.function)(&TimedReader { reader, disk });
+            self.inputs.push_local(Input::JobFinished(output));
+            let mut state = self.state.lock();
+            let Some(next_job) = self.take_job(&mut state, class_index) else {
+                state.running_counts[class_index] -= 1;
+                return;
+            };
+            job = next_job;
+        }
     }
 }
 
