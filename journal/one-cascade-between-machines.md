@@ -256,8 +256,12 @@ All four runs offered 1,967 tips/s under `flood` with `stall`, on the worst link
 | 3ade19e5 | 100% | 17.7 / 23.0 s | **38.2 s** | **3,157** | 37% |
 | 85f0080b | 100% | 16.9 / 22.8 s | **64.0 s** | **680** | 28% |
 
-The batches are no slower than before. The runs showed two other faults:
+The batches are no slower than before, but **the controller is a regression.** In the second run it refused nearly everything
+from 48 to 56 s, and over half afterwards, although no tip was late.
 
-- **The controller is a regression.** In the second run it refused nearly everything from 48 to 56 s, and over half afterwards, although no tip was late.
-- **Downloads get stuck, in both builds.** In the last two runs, single batches reached some mailboxes 30 to 100 s late or not within the run,
-  while later ones arrived. Those runs had the shortest setup, so newsrooms may have had to catch up.
+**The deliveries of the last two runs are invalid.** I first took them for stuck downloads. But 11,313 and 4,380 of their tips were in an
+inbox before their submission. I had started each run while some relays of the previous one still listened, and equal seeds give equal keys, so
+newsrooms accepted that run's batches. Consecutive runs need different seeds.
+
+`reserve/surge.toml` passed on 85f0080b with four relays on each machine: all 29,710 tips were saved, and the slowest took 18.9 s. The two reserves
+opened at 30 and 33 s, and closed at about 255 and 270 s. So its failures on one machine came from that machine. A false alarm, "the cascade refuses all tips", appeared 14 times.
