@@ -2,14 +2,12 @@
 
 use std::sync::LazyLock;
 
-use curve25519_dalek::EdwardsPoint;
 use curve25519_dalek::constants::EIGHT_TORSION;
-use curve25519_dalek::edwards::CompressedEdwardsY;
-use ed25519_zebra::{Signature, VerificationKeyBytes, batch};
+use ed25519_zebra::Signature;
 
 use super::{BODY_BYTES, PacketSize};
 use crate::layout::ELEMENT_BYTES;
-use crate::x25519::Point;
+use crate::x25519::{EdwardsEncoding, Point, SignedDigest, get_backend};
 use crate::{Digest, SealContext, hash_bytes};
 
 const PUBLIC_KEY_BYTES: usize = 32;
@@ -33,25 +31,20 @@ pub(super) fn compute_signed_digest(context: &SealContext, body: &[u8]) -> Diges
 /// probability 2^-128. Other rules for Ed25519 lack that property, so a gateway could accept a
 /// packet with which the members reject its block.
 pub fn verify_packets(context: &SealContext, packets: &[&[u8]]) -> bool {
-    let mut verifier = batch::Verifier::new();
-    for packet in packets {
-        if PacketSize::from_posted_length(packet.len()).is_none()
-            || has_small_order(read_key(packet))
-        {
-            return false;
-        }
-        let signature = Signature::from_slice(&packet[PUBLIC_KEY_BYTES..BODY_OFFSET])
-            .expect("the slice has 64 bytes");
+    let read_signature = |packet: &&[u8]| {
+        PacketSize::from_posted_length(packet.len())?;
+        let (&[key, commitment, response], _) = packet.as_chunks().0.split_first_chunk()?;
         let digest = compute_signed_digest(context, &packet[BODY_OFFSET..]);
-        verifier.queue((VerificationKeyBytes::from(read_key(packet)), signature, &digest.0));
-    }
-    verifier.verify(zebra_rand::rng()).is_ok()
+        (!has_small_order(key)).then_some(SignedDigest { key, commitment, response, digest })
+    };
+    let items: Option<Vec<_>> = packets.iter().map(read_signature).collect();
+    items.is_some_and(|items| get_backend().verify_signatures(&items))
 }
 
 /// Compares the y-coordinate with those of the eight such points, which is cheaper than decompressing
 /// `key`. The signature check rejects a key that is not on the curve.
-fn has_small_order(mut key: [u8; PUBLIC_KEY_BYTES]) -> bool {
-    static ENCODINGS: LazyLock<[[u8; PUBLIC_KEY_BYTES]; 8]> =
+fn has_small_order(mut key: EdwardsEncoding) -> bool {
+    static ENCODINGS: LazyLock<[EdwardsEncoding; 8]> =
         LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().0));
     key[31] &= 0x7f;
     // p and p + 1 are the only non-canonical encodings of such a y, namely of 0 and 1.
@@ -83,17 +76,8 @@ pub fn hash_posted_element(posted: &[u8]) -> Digest {
     hash_element(&convert_keys(&[posted])[0])
 }
 
-/// Returns the Montgomery form of each packet's key, with one inversion for all.
+/// Returns the Montgomery form of each packet's key.
 fn convert_keys(posted: &[&[u8]]) -> Vec<Point> {
-    let points = Vec::from_iter(posted.iter().map(|packet| decompress_key(packet)));
-    EdwardsPoint::to_montgomery_batch(&points).iter().map(|element| element.0).collect()
-}
-
-/// Returns the neutral element if the key is not on the curve.
-fn decompress_key(posted: &[u8]) -> EdwardsPoint {
-    CompressedEdwardsY(read_key(posted)).decompress().unwrap_or_default()
-}
-
-fn read_key(posted: &[u8]) -> [u8; PUBLIC_KEY_BYTES] {
-    posted.first_chunk().copied().unwrap_or_default()
+    let keys = posted.iter().map(|packet| packet.first_chunk().copied().unwrap_or_default());
+    get_backend().convert_keys(&Vec::from_iter(keys))
 }

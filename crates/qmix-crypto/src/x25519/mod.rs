@@ -1,5 +1,6 @@
 //! Batched X25519 (RFC 7748). Every backend returns the same bytes for every input.
 
+mod ed25519;
 #[cfg(target_arch = "x86_64")]
 mod kernel;
 mod library;
@@ -12,6 +13,7 @@ use std::sync::LazyLock;
 
 use zeroize::Zeroizing;
 
+pub(crate) use ed25519::{EdwardsEncoding, SignedDigest};
 pub(crate) use library::{compute_public_key, encapsulate};
 pub(crate) use uniform::{UNIFORM_ENCODING_BYTES, UniformEncoding, encode_point};
 
@@ -78,6 +80,16 @@ pub(crate) trait Backend: Sync {
 
     /// Returns `8 * (lift(map(representative)) + seed * G)` for each of `encodings`.
     fn decode_points(&self, encodings: &[UniformEncoding]) -> Zeroizing<Vec<Point>>;
+
+    /// Returns whether all of `items` are valid by ZIP-215. It errs with probability 2^-128.
+    fn verify_signatures(&self, items: &[SignedDigest]) -> bool {
+        ed25519::verify_signatures(items)
+    }
+
+    /// Returns the Montgomery form of each of `keys`, or 0 for one that is not on the curve.
+    fn convert_keys(&self, keys: &[EdwardsEncoding]) -> Vec<Point> {
+        ed25519::convert_keys(keys)
+    }
 
     /// `layer_keys` is in peeling order. Each must be a multiple of the generator.
     fn prepare_wrapping(&self, layer_keys: &[Point]) -> Box<dyn WrappingKeys>;

@@ -9,10 +9,12 @@ use super::edwards::{Addend, ExtendedPoint};
 use super::field::Reduced;
 use super::inversion::invert;
 use super::scalar::ScalarVector;
-use super::vector::{ALL_LANES, FieldVector, LaneMask, with_features};
+use super::vector::{ALL_LANES, FieldVector, LIMB_COUNT, LaneMask, with_features};
 
 /// The bit length of the scalars that [`ScalarVector::make_odd`] returns.
 const SCALAR_BITS: usize = 254;
+/// The entries from which one tree of selections chooses.
+const GROUP_ENTRY_COUNT: usize = 8;
 
 /// More combs mean a larger table and fewer doublings per multiplication.
 #[derive(Clone, Copy)]
@@ -42,37 +44,21 @@ impl<const TOOTH_COUNT: usize> CombShape<TOOTH_COUNT> {
         points: &[(ExtendedPoint<V>, LaneMask)],
         entries: &mut Vec<Addend<V>>,
     ) {
-        with_features!(V, {
-            entries.clear();
-            entries.reserve(points.len() * self.get_table_length());
-            let mut sums = Vec::with_capacity(Self::ENTRY_COUNT);
-            // All entries share one inversion, without temporary storage: until then an entry holds z,
-            // and x and y times the product of the earlier entries' z. No point of the curve has z = 0.
-            let mut product = Reduced::from_small(1);
-            for (point, _) in points {
-                let mut last_tooth = *point;
-                for comb in 0..self.comb_count {
-                    let first_tooth =
-                        if comb == 0 { *point } else { last_tooth.double_repeatedly(self.spacing) };
-                    last_tooth = self.sum_teeth(first_tooth, &mut sums);
-                    for sum in &sums {
-                        let (x, y, z) = (sum.x.reduce(), sum.y.reduce(), sum.z.reduce());
-                        entries.push(Addend([
-                            x.multiply(&product).reduce(),
-                            y.multiply(&product).reduce(),
-                            z,
-                        ]));
-                        product = product.multiply(&z).reduce();
-                    }
+        entries.clear();
+        entries.reserve(points.len() * self.get_table_length());
+        let mut builder = AffineBuilder::new(entries);
+        let mut sums = Vec::with_capacity(Self::ENTRY_COUNT);
+        for (point, _) in points {
+            let mut tooth = *point;
+            for comb in 0..self.comb_count {
+                if comb > 0 {
+                    tooth = with_features!(V, { tooth.double_repeatedly(self.spacing) });
                 }
+                tooth = self.sum_teeth(tooth, &mut sums);
+                builder.append_points(&sums);
             }
-            let mut inverse = invert(&product);
-            for entry in entries.iter_mut().rev() {
-                let [x, y, z] = entry.0;
-                *entry = Addend::from_affine(&x.multiply(&inverse), &y.multiply(&inverse));
-                inverse = inverse.multiply(&z).reduce();
-            }
-        })
+        }
+        builder.finish();
     }
 
     /// Replaces `sums` with the entries of the comb that starts at `tooth`. Returns its last tooth.
@@ -140,4 +126,78 @@ impl<const TOOTH_COUNT: usize> CombShape<TOOTH_COUNT> {
         zeroize::Zeroize::zeroize(&mut positive_lanes);
         sum
     }
+}
+
+/// Converts points to table entries with one inversion, and without temporary storage: until then an
+/// entry holds z, and x and y times the product of the earlier entries' z. No point of the curve has z = 0.
+pub(super) struct AffineBuilder<'a, V: FieldVector> {
+    entries: &'a mut Vec<Addend<V>>,
+    product: Reduced<V>,
+}
+
+impl<'a, V: FieldVector> AffineBuilder<'a, V> {
+    /// `entries` must be empty.
+    pub(super) fn new(entries: &'a mut Vec<Addend<V>>) -> Self {
+        Self { entries, product: with_features!(V, { Reduced::from_small(1) }) }
+    }
+
+    pub(super) fn append_points(&mut self, points: &[ExtendedPoint<V>]) {
+        with_features!(V, {
+            for point in points {
+                let (x, y, z) = (point.x.reduce(), point.y.reduce(), point.z.reduce());
+                let (x, y) = (x.multiply(&self.product), y.multiply(&self.product));
+                self.entries.push(Addend([x.reduce(), y.reduce(), z]));
+                self.product = self.product.multiply(&z).reduce();
+            }
+        })
+    }
+
+    pub(super) fn finish(self) {
+        with_features!(V, {
+            let mut inverse = invert(&self.product);
+            for entry in self.entries.iter_mut().rev() {
+                let [x, y, z] = entry.0;
+                *entry = Addend::from_affine(&x.multiply(&inverse), &y.multiply(&inverse));
+                inverse = inverse.multiply(&z).reduce();
+            }
+        })
+    }
+}
+
+/// Selects each lane's entry with a binary tree of selections over all 8 or 16 `entries`.
+#[inline(always)]
+pub(super) fn select_entry<V: FieldVector, const TOOTH_COUNT: usize>(
+    entries: &[Addend<V>],
+    index_bits: &[LaneMask; TOOTH_COUNT],
+) -> Addend<V> {
+    const { assert!(matches!(TOOTH_COUNT, 4 | 5)) };
+    let masks = [
+        V::expand_mask(index_bits[0]),
+        V::expand_mask(index_bits[1]),
+        V::expand_mask(index_bits[2]),
+        V::expand_mask(index_bits[3]),
+    ];
+    let (groups, _) = entries.as_chunks::<GROUP_ENTRY_COUNT>();
+    let mut selected = entries[0];
+    for coordinate in 0..3 {
+        for limb in 0..LIMB_COUNT {
+            let mut candidates = [masks[0]; 2];
+            for group in 0..groups.len() {
+                let mut pairs = [masks[0]; 4];
+                for pair in 0..4 {
+                    let if_clear = groups[group][2 * pair].0[coordinate].0[limb];
+                    let if_set = groups[group][2 * pair + 1].0[coordinate].0[limb];
+                    pairs[pair] = if_clear.select_expanded(masks[0], if_set);
+                }
+                let lower_half = pairs[0].select_expanded(masks[1], pairs[1]);
+                let upper_half = pairs[2].select_expanded(masks[1], pairs[3]);
+                candidates[group] = lower_half.select_expanded(masks[2], upper_half);
+            }
+            selected.0[coordinate].0[limb] = match groups.len() {
+                1 => candidates[0],
+                _ => candidates[0].select_expanded(masks[3], candidates[1]),
+            };
+        }
+    }
+    selected
 }

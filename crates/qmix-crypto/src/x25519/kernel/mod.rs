@@ -20,6 +20,7 @@ mod lanes;
 mod peeling;
 mod point_table;
 mod scalar;
+mod signatures;
 mod vector;
 mod wrapping;
 
@@ -28,6 +29,7 @@ use std::sync::OnceLock;
 
 use zeroize::Zeroizing;
 
+use super::ed25519::{self, EdwardsEncoding, SignedDigest};
 use super::{Backend, DirectChain, PeelingChain, Point, Scalar, UniformEncoding, WrappingKeys};
 use point_table::PointTable;
 use vector::FieldVector;
@@ -36,6 +38,9 @@ use vector::FieldVector;
 pub(super) fn detect_backends() -> impl Iterator<Item = &'static dyn Backend> {
     [ifma::detect_backend(), avx2::detect_backend()].into_iter().flatten()
 }
+
+/// The libraries are faster for fewer keys or signatures than this.
+const MIN_ED25519_COUNT: usize = 8;
 
 struct Kernel<V> {
     generator_table: OnceLock<PointTable>,
@@ -81,6 +86,20 @@ impl<V: FieldVector> Backend for Kernel<V> {
         let generator_table =
             self.generator_table.get_or_init(elligator::build_generator_table::<V>);
         elligator::decode_points::<V>(generator_table, encodings)
+    }
+
+    fn verify_signatures(&self, items: &[SignedDigest]) -> bool {
+        match items.len() {
+            ..MIN_ED25519_COUNT => ed25519::verify_signatures(items),
+            _ => signatures::verify_signatures::<V>(items),
+        }
+    }
+
+    fn convert_keys(&self, keys: &[EdwardsEncoding]) -> Vec<Point> {
+        match keys.len() {
+            ..MIN_ED25519_COUNT => ed25519::convert_keys(keys),
+            _ => signatures::convert_keys::<V>(keys),
+        }
     }
 
     fn prepare_wrapping(&self, layer_keys: &[Point]) -> Box<dyn WrappingKeys> {

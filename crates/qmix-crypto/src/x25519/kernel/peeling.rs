@@ -6,15 +6,12 @@
 use std::any::Any;
 use std::cell::Cell;
 
-use super::comb::CombShape;
+use super::comb::{CombShape, select_entry};
 use super::edwards::{Addend, lift_points};
 use super::inversion::{Fraction, encode_fractions};
 use super::scalar::{ScalarVector, accumulate_scalars};
-use super::vector::{FieldVector, LIMB_COUNT, LaneMask, MAX_LANE_COUNT, with_features};
+use super::vector::{FieldVector, MAX_LANE_COUNT, with_features};
 use crate::x25519::{Backend, DirectChain, Exchanges, PeelingChain, Point, Scalar};
-
-/// The entries from which one tree of selections chooses.
-const GROUP_ENTRY_COUNT: usize = 8;
 
 /// A table of at most 30 KiB per vector, which fits the first-level cache.
 const LONG_RUN_SHAPE: CombShape<4> = CombShape::new(4);
@@ -168,42 +165,4 @@ fn multiply_table<V: FieldVector, const TOOTH_COUNT: usize>(
             )
             .to_montgomery()
     })
-}
-
-/// Selects each lane's entry with a binary tree of selections over all 8 or 16 `entries`.
-#[inline(always)]
-fn select_entry<V: FieldVector, const TOOTH_COUNT: usize>(
-    entries: &[Addend<V>],
-    index_bits: &[LaneMask; TOOTH_COUNT],
-) -> Addend<V> {
-    const { assert!(matches!(TOOTH_COUNT, 4 | 5)) };
-    let masks = [
-        V::expand_mask(index_bits[0]),
-        V::expand_mask(index_bits[1]),
-        V::expand_mask(index_bits[2]),
-        V::expand_mask(index_bits[3]),
-    ];
-    let (groups, _) = entries.as_chunks::<GROUP_ENTRY_COUNT>();
-    let mut selected = entries[0];
-    for coordinate in 0..3 {
-        for limb in 0..LIMB_COUNT {
-            let mut candidates = [masks[0]; 2];
-            for group in 0..groups.len() {
-                let mut pairs = [masks[0]; 4];
-                for pair in 0..4 {
-                    let if_clear = groups[group][2 * pair].0[coordinate].0[limb];
-                    let if_set = groups[group][2 * pair + 1].0[coordinate].0[limb];
-                    pairs[pair] = if_clear.select_expanded(masks[0], if_set);
-                }
-                let lower_half = pairs[0].select_expanded(masks[1], pairs[1]);
-                let upper_half = pairs[2].select_expanded(masks[1], pairs[3]);
-                candidates[group] = lower_half.select_expanded(masks[2], upper_half);
-            }
-            selected.0[coordinate].0[limb] = match groups.len() {
-                1 => candidates[0],
-                _ => candidates[0].select_expanded(masks[3], candidates[1]),
-            };
-        }
-    }
-    selected
 }
