@@ -4,7 +4,6 @@
 //! The tag authenticates only the header: QUIC authenticates each datagram.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 
 /// This bit of the first byte is set in every QUIC datagram, because the listener does not allow
 /// greasing, and in no frame.
@@ -13,7 +12,7 @@ const TAG_BYTES: usize = 4;
 /// The lengths of a header with its tag.
 pub const DATA_PREFIX_BYTES: usize = 5 + TAG_BYTES;
 pub const PARITY_PREFIX_BYTES: usize = DATA_PREFIX_BYTES + 3;
-const LENGTH_BYTES: usize = 2;
+pub const LENGTH_BYTES: usize = 2;
 /// Upper bound on a frame's length minus that of the longest datagram in its block.
 pub const OVERHEAD_BYTES: u16 = (PARITY_PREFIX_BYTES + LENGTH_BYTES + 1) as u16;
 
@@ -72,25 +71,6 @@ impl TagKey {
 
 pub fn is_frame(datagram: &[u8]) -> bool {
     datagram.first().is_some_and(|byte| byte & QUIC_FIXED_BIT == 0)
-}
-
-pub fn count_shard_bytes(datagram_bytes: usize) -> usize {
-    (LENGTH_BYTES + datagram_bytes).next_multiple_of(2)
-}
-
-/// Returns the input of the Reed-Solomon code for `datagram`: its length, its bytes and padding.
-pub fn build_shard(datagram: &[u8], shard_bytes: usize) -> Vec<u8> {
-    let mut shard = Vec::with_capacity(shard_bytes);
-    shard.extend((datagram.len() as u16).to_le_bytes());
-    shard.extend_from_slice(datagram);
-    shard.resize(shard_bytes, 0);
-    shard
-}
-
-/// The inverse of [`build_shard`]. The result keeps no padding allocated.
-pub fn extract_datagram(shard: &[u8]) -> Option<Bytes> {
-    let (length, rest) = shard.split_first_chunk()?;
-    rest.get(..u16::from_le_bytes(*length).into()).map(Bytes::copy_from_slice)
 }
 
 pub struct Frame<'datagram> {

@@ -6,6 +6,7 @@
 //! side passes the datagrams to QUIC in order, with those that it repairs, and reports the loss in QUIC
 //! datagrams. QUIC's own retransmissions remain the fallback.
 
+mod code;
 mod frame;
 mod gaps;
 mod loss;

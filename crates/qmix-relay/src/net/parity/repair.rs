@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::frame::{ParityPosition, build_shard, extract_datagram};
+use super::code::decode_block;
+use super::frame::ParityPosition;
 use super::{FRAME_MEMORY_BYTES, MAX_BLOCK_BYTES, MAX_DATA_COUNT, MAX_PARITY_COUNT};
 use crate::runtime::byte_rate_limit::ByteRateLimit;
 
@@ -87,7 +88,7 @@ impl BlockStore {
     pub fn repair_block(&mut self, sequence: u64) -> Option<Vec<(u64, Bytes)>> {
         let (&(start, _), (position, shard)) =
             self.parity_shards.range(..=(sequence, u8::MAX)).next_back()?;
-        let (data_count, parity_count) = (position.data_count.into(), position.parity_count.into());
+        let [data_count, parity_count] = [position.data_count, position.parity_count].map(usize::from);
         let (range, shard_bytes) = (start..start + data_count as u64, shard.len());
         range.contains(&sequence).then_some(())?;
         let data = self.datagrams.range(range);
@@ -96,15 +97,10 @@ impl BlockStore {
         (1..=parity.clone().count()).contains(&missing_count).then_some(())?;
         let cost_bytes = DECODE_SETUP_BYTES + (data_count + parity_count) * shard_bytes;
         self.decode_limit.try_charge_bytes(cost_bytes).then_some(())?;
-        let data = data.map(|(sequence, datagram)| {
-            ((sequence - start) as usize, build_shard(datagram, shard_bytes))
-        });
-        let parity = parity.map(|(&(_, index), (_, shard))| (index.into(), shard));
-        let restored = reed_solomon_simd::decode(data_count, parity_count, data, parity).ok()?;
-        let datagrams =
-            Vec::from_iter(restored.into_iter().filter_map(|(index, shard)| {
-                Some((start + index as u64, extract_datagram(&shard)?))
-            }));
+        let data = data.map(|(sequence, datagram)| ((sequence - start) as usize, &datagram[..]));
+        let parity = parity.map(|(&(_, index), (_, shard))| (index.into(), &shard[..]));
+        let missing = decode_block(*position, shard_bytes, data, parity)?.into_iter();
+        let datagrams = Vec::from_iter(missing.map(|(index, item)| (start + index as u64, item)));
         for (sequence, datagram) in &datagrams {
             self.insert_datagram(*sequence, datagram.clone());
         }

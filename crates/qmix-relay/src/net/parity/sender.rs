@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::slice::Chunks;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,10 +13,8 @@ use quinn::udp::Transmit;
 use quinn::{AsyncUdpSocket, Connection};
 use tokio::sync::Notify;
 
-use super::frame::{
-    DATA_PREFIX_BYTES, FrameKind, Header, PARITY_PREFIX_BYTES, ParityPosition, TagKey, build_shard,
-    count_shard_bytes,
-};
+use super::code::{count_shard_bytes, encode_block};
+use super::frame::{DATA_PREFIX_BYTES, FrameKind, Header, PARITY_PREFIX_BYTES, ParityPosition, TagKey};
 use super::{LossMonitor, MAX_BLOCK_BYTES, MAX_DATA_COUNT};
 use crate::net::get_time;
 use crate::net::udp::SocketLayer;
@@ -40,8 +39,8 @@ struct Block {
     destination: SocketAddr,
     deadline: Instant,
     first_sequence: u32,
-    /// Each has its own length until the block ends.
-    shards: Vec<Vec<u8>>,
+    /// The position of each datagram in [`State::block_bytes`].
+    datagram_ranges: Vec<Range<usize>>,
     max_shard_bytes: usize,
     /// The number of its datagrams that count toward `STARTUP_BYTES`.
     startup_count: usize,
@@ -54,6 +53,8 @@ struct State {
     next_sequence: u32,
     startup_bytes: usize,
     open_block: Option<Block>,
+    /// The datagrams of the latest block, whose memory the next one reuses.
+    block_bytes: Vec<u8>,
     /// The latest transmission, whose memory the next one reuses.
     frames: Vec<u8>,
 }
@@ -122,24 +123,24 @@ impl ParitySender {
     }
 
     fn close_block_if(&self, state: &mut State, is_due: impl Fn(&Block) -> bool) {
-        let Some(mut block) = state.open_block.take_if(|block| is_due(block)) else { return };
-        let data_count = block.shards.len();
+        let Some(block) = state.open_block.take_if(|block| is_due(block)) else { return };
+        let data_count = block.datagram_ranges.len();
         let frame_bytes = PARITY_PREFIX_BYTES + block.max_shard_bytes;
         let parity_count = self.monitor.get_estimate().count_parity(data_count);
         let parity_count = parity_count.max(block.startup_count / STARTUP_DATA_COUNT);
         if parity_count == 0 || !self.budget.try_charge_bytes(parity_count * frame_bytes) {
             return;
         }
-        block.shards.iter_mut().for_each(|shard| shard.resize(block.max_shard_bytes, 0));
-        let parity_shards = reed_solomon_simd::encode(data_count, parity_count, &block.shards)
-            .expect("the counts are above 0, and the shards have one even length");
-        let (data_count, parity_count) = (data_count as u8, parity_count as u8);
         let key = state.key.expect("a block opens only with a key");
-        let mut frames = Vec::with_capacity(parity_shards.len() * frame_bytes);
-        for (parity_index, shard) in (0..).zip(&parity_shards) {
+        let datagrams = block.datagram_ranges.into_iter().map(|range| &state.block_bytes[range]);
+        let frames = &mut state.frames;
+        frames.clear();
+        encode_block(datagrams, parity_count, block.max_shard_bytes, |shard| {
+            let [data_count, parity_count, parity_index] =
+                [data_count, parity_count, frames.len() / frame_bytes].map(|count| count as u8);
             let kind = FrameKind::Parity(ParityPosition { data_count, parity_count, parity_index });
-            key.write_frame(Header { kind, sequence: block.first_sequence }, shard, &mut frames);
-        }
+            key.write_frame(Header { kind, sequence: block.first_sequence }, shard, frames);
+        });
         for contents in frames.chunks(frame_bytes * self.socket.max_transmit_segments()) {
             let (destination, segment_size) = (block.destination, Some(frame_bytes));
             let transmit =
@@ -177,19 +178,21 @@ impl ParitySender {
     fn extend_block(&self, state: &mut State, now: Instant, transmit: &Transmit, is_startup: bool) {
         let block = state.open_block.get_or_insert_with(|| {
             self.block_opened.notify_one();
+            state.block_bytes.clear();
             Block {
                 destination: transmit.destination,
                 deadline: now + BLOCK_DURATION,
                 first_sequence: state.next_sequence,
-                shards: Vec::new(),
+                datagram_ranges: Vec::new(),
                 max_shard_bytes: 0,
                 startup_count: 0,
             }
         });
         for datagram in split_datagrams(transmit) {
-            let shard_bytes = count_shard_bytes(datagram.len());
-            block.shards.push(build_shard(datagram, shard_bytes));
-            block.max_shard_bytes = block.max_shard_bytes.max(shard_bytes);
+            let start = state.block_bytes.len();
+            state.block_bytes.extend_from_slice(datagram);
+            block.datagram_ranges.push(start..state.block_bytes.len());
+            block.max_shard_bytes = block.max_shard_bytes.max(count_shard_bytes(datagram.len()));
             block.startup_count += usize::from(is_startup);
         }
         state.startup_bytes += if is_startup { transmit.contents.len() } else { 0 };
@@ -217,7 +220,7 @@ impl SocketLayer for ParitySender {
         }
         let datagram_count = split_datagrams(transmit).len();
         self.close_block_if(&mut state, |block| {
-            let data_count = block.shards.len() + datagram_count;
+            let data_count = block.datagram_ranges.len() + datagram_count;
             let shard_bytes = block.max_shard_bytes.max(count_shard_bytes(datagram_bytes));
             data_count > MAX_DATA_COUNT || data_count * shard_bytes > MAX_BLOCK_BYTES
         });
