@@ -134,23 +134,33 @@ mod tests {
                     Bytes::from_iter((0..rng.random_range(0..=70)).map(|_| rng.random::<u8>()))
                 }));
                 let (mut frames, shard_bytes) = (datagrams.clone(), count_shard_bytes(70));
-                encode_block(datagrams.iter().map(|item| &item[..]), parity_count, shard_bytes, |shard| {
-                    frames.push(Bytes::copy_from_slice(shard))
-                });
+                encode_block(
+                    datagrams.iter().map(|item| &item[..]),
+                    parity_count,
+                    shard_bytes,
+                    |shard| frames.push(Bytes::copy_from_slice(shard)),
+                );
                 let received = sample(&mut rng, frames.len(), data_count).into_vec();
                 let select_frames = |range: std::ops::Range<usize>| {
-                    (0..).zip(&frames[range.clone()]).map(|(index, frame)| (index, &frame[..])).filter(
-                        |(index, _)| received.contains(&(range.start + index)),
-                    ).collect::<Vec<_>>().into_iter()
+                    (0..)
+                        .zip(&frames[range.clone()])
+                        .map(|(index, frame)| (index, &frame[..]))
+                        .filter(|(index, _)| received.contains(&(range.start + index)))
+                        .collect::<Vec<_>>()
+                        .into_iter()
                 };
-                let (data, parity) = (select_frames(0..data_count), select_frames(data_count..frames.len()));
+                let (data, parity) =
+                    (select_frames(0..data_count), select_frames(data_count..frames.len()));
                 let position = ParityPosition {
                     data_count: data_count as u8,
                     parity_count: parity_count as u8,
                     parity_index: 0,
                 };
                 let expected = (0..).zip(datagrams).filter(|(index, _)| !received.contains(index));
-                assert_eq!(decode_block(position, shard_bytes, data, parity), Some(expected.collect()));
+                assert_eq!(
+                    decode_block(position, shard_bytes, data, parity),
+                    Some(expected.collect())
+                );
             }
         }
     }

@@ -88,7 +88,8 @@ impl BlockStore {
     pub fn repair_block(&mut self, sequence: u64) -> Option<Vec<(u64, Bytes)>> {
         let (&(start, _), (position, shard)) =
             self.parity_shards.range(..=(sequence, u8::MAX)).next_back()?;
-        let [data_count, parity_count] = [position.data_count, position.parity_count].map(usize::from);
+        let [data_count, parity_count] =
+            [position.data_count, position.parity_count].map(usize::from);
         let (range, shard_bytes) = (start..start + data_count as u64, shard.len());
         range.contains(&sequence).then_some(())?;
         let data = self.datagrams.range(range);

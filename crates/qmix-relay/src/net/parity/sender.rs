@@ -14,7 +14,9 @@ use quinn::{AsyncUdpSocket, Connection};
 use tokio::sync::Notify;
 
 use super::code::{count_shard_bytes, encode_block};
-use super::frame::{DATA_PREFIX_BYTES, FrameKind, Header, PARITY_PREFIX_BYTES, ParityPosition, TagKey};
+use super::frame::{
+    DATA_PREFIX_BYTES, FrameKind, Header, PARITY_PREFIX_BYTES, ParityPosition, TagKey,
+};
 use super::{LossMonitor, MAX_BLOCK_BYTES, MAX_DATA_COUNT};
 use crate::net::get_time;
 use crate::net::udp::SocketLayer;
