@@ -24,6 +24,7 @@ use crate::{
 };
 use intake::ListedTip;
 use queues::{JobQueues, take_job};
+use slots::FirstContact;
 
 pub enum SchedulerEvent<E> {
     /// Slots begin. Tips can be added before.
@@ -77,6 +78,9 @@ pub struct SchedulerCore<E> {
     /// A tip was queued after the last slot.
     has_new_tip: bool,
     was_last_slot_retry: bool,
+    first_contact: FirstContact,
+    /// The next slot was scheduled without an open set. It stays empty if the set has a longer interval.
+    was_interval_unknown: bool,
     /// Until then, other pages may be slowed by an overload.
     overload_end_time: Option<Time>,
     /// The end of [`crate::TracingRisk::SlowLink`].
@@ -102,6 +106,8 @@ impl<E: Clone> SchedulerCore<E> {
             actions: VecDeque::new(),
             has_new_tip: false,
             was_last_slot_retry: false,
+            first_contact: FirstContact::Due,
+            was_interval_unknown: false,
             overload_end_time: None,
             congestion_end_time: None,
             long_interval_end_time: None,
@@ -211,6 +217,10 @@ impl<E: Clone> SchedulerCore<E> {
     }
 
     fn finish_job(&mut self, now: Time, JobOutcome { mut job, error }: JobOutcome<E>) {
+        if self.first_contact == FirstContact::Running {
+            self.first_contact =
+                if error.is_none() { FirstContact::Finished } else { FirstContact::Due };
+        }
         let queues = &mut self.queues;
         queues.running.retain(|tip| tip.id != job.id);
         // The user may have discarded the tip in a slot that built no packet.

@@ -16,6 +16,15 @@ use crate::{
 /// Without cover, the mean time after which refused and unsettled tips are tried again.
 const RETRY_INTERVAL: Duration = Duration::from_secs(15);
 
+/// A new page learns the open set with its first packet. Until then it has one packet at a time, for a
+/// random cascade. A rush of new pages would otherwise send to each active cascade at the default interval.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum FirstContact {
+    Due,
+    Running,
+    Finished,
+}
+
 impl<E: Clone> SchedulerCore<E> {
     /// Without cover, a tip does not wait for a slot.
     pub(super) fn is_tip_due(&self) -> bool {
@@ -25,7 +34,11 @@ impl<E: Clone> SchedulerCore<E> {
     pub(super) fn handle_timeout(&mut self, now: Time) {
         let Some(slot_time) = self.queues.next_slot_time else { return };
         if slot_time <= now {
+            let was_interval_unknown = self.was_interval_unknown;
             self.schedule_slot(now);
+            if was_interval_unknown && self.source.get_page_interval().is_some() {
+                return;
+            }
         } else if !self.is_tip_due() {
             return;
         }
@@ -49,6 +62,7 @@ impl<E: Clone> SchedulerCore<E> {
             self.actions.push_back(SchedulerAction::VerifyOverload);
         }
         let was_overloaded = network.take_overload();
+        self.was_interval_unknown = self.source.get_open_set().is_none();
         let pacing = Pacing::select(self.cover_mode, &self.source);
         self.queues.pacing = (pacing.zip(self.queues.pacing))
             .map(|(pacing, previous)| pacing.adjust_for_overload(&previous, was_overloaded));
@@ -86,7 +100,13 @@ impl<E: Clone> SchedulerCore<E> {
     fn fill_slot(&mut self, now: Time) {
         let SourceCore { network, timing, .. } = &self.source;
         let Some(pacing) = self.queues.pacing else { return self.send_waiting_packets(now) };
+        let is_new = self.cover_mode == CoverMode::Directory
+            && self.first_contact != FirstContact::Finished
+            && self.source.get_directory().has_reserve_cascade()
+            && self.source.get_open_set().is_none();
         let covered_ids = match self.cover_mode {
+            _ if is_new && self.first_contact == FirstContact::Running => return,
+            _ if is_new => Vec::new(),
             CoverMode::Directory => list_covered_cascades(&self.source),
             _ => Vec::new(),
         };
@@ -97,6 +117,9 @@ impl<E: Clone> SchedulerCore<E> {
             let duration = pacing.get_slot_interval() * OVERLOAD_INTERVAL_COUNT;
             self.congestion_end_time = Some(now + duration);
             return self.update_tracing_risk(now, false);
+        }
+        if is_new {
+            self.first_contact = FirstContact::Running;
         }
         self.send_to_each_cascade(now, covered_ids);
     }

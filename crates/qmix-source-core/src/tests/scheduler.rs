@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use qmix_crypto::TipId;
 use qmix_protocol::Time;
+use qmix_protocol::directory::CascadeState;
 
 use super::driver::Driver;
 use super::group::{Behavior, MAILBOX};
 use crate::{
     CoverMode, Job, JobOutcome, SchedulerAction, SchedulerCore, SchedulerEvent, SlotContent,
-    Submission, TipState, TracingRisk,
+    SourceCore, Submission, TipState, TracingRisk,
 };
 
 const TIP_ID: TipId = TipId([1; 16]);
@@ -183,6 +184,26 @@ fn at_a_longer_interval_a_page_sends_one_packet_and_holds_a_tip_in_parts() {
     assert_eq!(page.core.get_status(page.driver.now).tips[0].progress.0, 0);
     page.run_for(90_000);
     assert_eq!(page.get_tip_state(), TipState::Saved);
+}
+
+#[test]
+fn new_page_sends_one_packet_to_a_random_cascade_before_it_follows_a_long_interval() {
+    let mut counts = [0; 6];
+    for seed in 0..30 {
+        let mut driver = Driver::with_reserves(seed, 6, &[0, 1, 2, 3, 4, 5]);
+        driver.set_open_set(&[0, 1, 2, 3, 4, 5], Some(120_000));
+        let mut directory = (*driver.source.get_directory()).clone();
+        directory.cascades[..2].iter_mut().for_each(|item| item.state = CascadeState::Active);
+        driver.source = SourceCore::new(directory.into(), false);
+        // The hedge then takes longer than a slot.
+        let faults = [Behavior::Silent; 2];
+        driver.iter_groups_mut().for_each(|group| group.faults.extend(faults));
+        let mut page = Page::open_with(driver, CoverMode::Directory);
+        let page_counts = page.count_packets_for(100_000);
+        assert_eq!(page.packets.len(), 1, "seed {seed}");
+        counts.iter_mut().zip(page_counts).for_each(|(total, count)| *total += count);
+    }
+    assert!(counts.iter().all(|count| (1..=10).contains(count)), "{counts:?}");
 }
 
 #[test]
