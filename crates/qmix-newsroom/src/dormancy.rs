@@ -25,6 +25,9 @@ const LINGER_DURATION: Duration = Duration::from_secs(60);
 const CHECK_INTERVAL_PER_CASCADE: Duration = Duration::from_secs(30);
 /// Keeps the checks of all newsrooms from loading the relays of a small reserve.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(600);
+/// All newsrooms learn of an opening at once, so each waits for a random part of this before it connects.
+/// The cascade needs two batches until it publishes a tip.
+const MAX_CONNECT_DELAY: Duration = Duration::from_secs(6);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// A faulty member can answer every poll at once.
 const MIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -67,8 +70,15 @@ impl OpenSetWatch {
         Self(watch::Sender::new(View { directory, certified_set: None }))
     }
 
+    /// The relays start again at sequence 0 if `directory` lacks the cascade that has certified their set.
     pub fn set_directory(&self, directory: Arc<Directory>) {
-        self.0.send_modify(|view| view.directory = directory);
+        self.0.send_modify(|view| {
+            view.certified_set.take_if(|set| {
+                set.get_certificate()
+                    .is_some_and(|item| directory.get_cascade(item.cascade).is_none())
+            });
+            view.directory = directory;
+        });
     }
 
     /// Returns whether the newest known set has `id`, and it is not closing.
@@ -132,10 +142,14 @@ impl OpenSetWatch {
                 self.check_group(group).await;
             }
         };
+        let wait_for_opening = async {
+            self.wait_for_change(group.committee.cascade, activity).await;
+            sleep(MAX_CONNECT_DELAY.mul_f64(rand::random())).await;
+        };
         group.set_dormant(true);
         tokio::select! {
             () = check_periodically => {}
-            () = self.wait_for_change(group.committee.cascade, activity) => {}
+            () = wait_for_opening => {}
             _ = group.wait_until_certified(group.get_latest_batch().next()) => {}
         }
         group.set_dormant(false);

@@ -300,7 +300,11 @@ impl MockExitGroup {
     }
 
     /// Returns the certificate of a set that differs from `base` only in its sequence.
-    pub fn certify_open_set(&self, base: OpenSet) -> OpenSetCertificate {
+    pub fn certify_open_set(&self, cascade: CascadeId, base: OpenSet) -> OpenSetCertificate {
+        let directory = self.directory.borrow();
+        let committee =
+            directory.get_cascade(cascade).unwrap().build_entry_committee(directory.network);
+        let committee = Arc::new(committee.unwrap());
         let vote = Vote {
             base: base.compute_rank(),
             open_count: base.cascades.len() as u32,
@@ -311,13 +315,10 @@ impl MockExitGroup {
                 .collect(),
         };
         let sign = |signer: &Signer| {
+            let signer = Signer { committee: committee.clone(), ..signer.clone() };
             (signer.index, SignedVote { vote: vote.clone(), signature: signer.sign(&vote) })
         };
-        OpenSetCertificate {
-            base,
-            cascade: CASCADE,
-            votes: self.signers.iter().map(sign).collect(),
-        }
+        OpenSetCertificate { base, cascade, votes: self.signers.iter().map(sign).collect() }
     }
 
     /// Lists the relays in a second cascade, for which they serve nothing.

@@ -85,7 +85,7 @@ async fn follower_gets_the_batch_of_a_brief_opening_that_it_has_not_seen_and_the
     let network = Network::start().await;
     network.wait_for_silence().await;
     assert_eq!(network.group.requests.read_queries.lock().unwrap().len(), 0);
-    let certificate = network.group.certify_open_set(build_set(9, [(CASCADE, 7)].into()));
+    let certificate = network.group.certify_open_set(CASCADE, build_set(9, [(CASCADE, 7)].into()));
     network.group.requests.open_set.send_replace(Some(certificate));
     // The next check of the closed cascade is at least 170 s away.
     assert!(network.deliver_tip(Duration::from_millis(10)).await < Duration::from_secs(100));
@@ -96,10 +96,23 @@ async fn follower_gets_the_batch_of_a_brief_opening_that_it_has_not_seen_and_the
 #[tokio::test]
 async fn forged_opening_starts_no_polls_and_a_hidden_one_loses_no_batch() {
     let network = Network::start().await;
-    let mut certificate = network.group.certify_open_set(build_set(9, BTreeMap::new()));
+    let mut certificate = network.group.certify_open_set(CASCADE, build_set(9, BTreeMap::new()));
     certificate.base.cascades.push(CASCADE);
     network.group.requests.open_set.send_replace(Some(certificate));
     network.wait_for_silence().await;
     assert_eq!(network.group.requests.read_queries.lock().unwrap().len(), 0);
     network.deliver_tip(Duration::from_secs(1)).await;
+}
+
+#[tokio::test]
+async fn follower_forgets_the_set_of_a_removed_cascade() {
+    let network = Network::start().await;
+    let certificate =
+        network.group.certify_open_set(ACTIVE_CASCADES[1], build_set(900, BTreeMap::new()));
+    network.group.requests.open_set.send_replace(Some(certificate));
+    network.wait_for_silence().await;
+    network.group.modify_directory(|directory| directory.cascades.truncate(2));
+    let certificate = network.group.certify_open_set(CASCADE, build_set(9, [(CASCADE, 7)].into()));
+    network.group.requests.open_set.send_replace(Some(certificate));
+    assert!(network.deliver_tip(Duration::from_millis(10)).await < Duration::from_secs(100));
 }
