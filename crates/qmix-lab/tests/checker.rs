@@ -100,6 +100,12 @@ fn forged_tip_fails() {
 }
 
 #[test]
+fn arrival_before_the_submission_fails() {
+    let history = HISTORY.replace("\"time\":12,", "\"time\":0.5,");
+    assert_violation(&history, ViolationKind::InconsistentHistory);
+}
+
+#[test]
 fn late_tip_fails() {
     assert!(check_history("", &HISTORY.replace("\"time\":12,", "\"time\":32.5,")).passed);
     assert_violation(&HISTORY.replace("\"time\":12,", "\"time\":32.6,"), ViolationKind::Late);

@@ -9,6 +9,9 @@ use crate::history::Observer;
 use crate::report::{Percentiles, Report, TimelineRow, TipCounts, ViolationKind};
 use crate::scenario::Scenario;
 
+/// Between the machines of a source and of a newsroom.
+const MAX_CLOCK_ERROR_SECONDS: f32 = 0.1;
+
 pub(super) struct Summary<'a> {
     scenario: &'a Scenario,
     entry_batches: EntryBatches,
@@ -76,6 +79,14 @@ impl<'a> Summary<'a> {
         if is_delivered {
             self.tips.delivered += 1;
             self.get_second(state.delivery_time).delivered += 1;
+        }
+        if is_delivered && state.delivery_time + MAX_CLOCK_ERROR_SECONDS < state.submit_time {
+            violations.add(ViolationKind::InconsistentHistory, || {
+                format!(
+                    "tip {tip} arrived at {} s, before its submission at {} s; do relays of an earlier run remain?",
+                    state.delivery_time, state.submit_time
+                )
+            });
         }
         if state.delivery_count > 1 {
             violations.add(ViolationKind::Duplicated, || {

@@ -84,14 +84,19 @@ impl Outcomes {
         }
     }
 
-    /// Compares each tip that the inbox of `mailbox` yielded with the one that was sent.
+    /// Compares each tip that the inbox of `mailbox` yielded with the one that was sent. A table cannot
+    /// hold an arrival before the submission.
     pub fn record_deliveries(&self, mailbox: u32, stored_tips: &[StoredTip]) {
         let time_ms = self.get_time_ms();
         let mut counts = Counts { delivered: stored_tips.len() as u64, ..Counts::default() };
         for StoredTip { tip_id, body, .. } in stored_tips {
             let index = self.workload.find_index(*tip_id);
             match index.map(|index| self.workload.get_tip(index)) {
-                Some(tip) if tip.mailbox == mailbox && tip.generate_body() == *body => {
+                Some(tip)
+                    if tip.mailbox == mailbox
+                        && tip.time_ms <= time_ms
+                        && tip.generate_body() == *body =>
+                {
                     let row = Self::build_row(&tip, time_ms);
                     counts.max_end_to_end_ms =
                         counts.max_end_to_end_ms.max(row.latency_ticks * TICK_MS);
