@@ -3,6 +3,7 @@
 //! The open set only decides how soon a batch is found. Cursors and a slow check of each closed
 //! cascade find every batch, whatever the members say about the set.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +30,9 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(600);
 /// The cascade needs two batches until it publishes a tip.
 const MAX_CONNECT_DELAY: Duration = Duration::from_secs(6);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// The mean time after which a newsroom asks f+1 members of the open cascades other than the coordinators
+/// for the set. It needs them when both coordinators have failed.
+const FALLBACK_QUERY_INTERVAL: Duration = Duration::from_secs(5);
 /// A faulty member can answer every poll at once.
 const MIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -47,17 +51,25 @@ struct View {
 }
 
 impl View {
+    /// The set is empty in a network without reserve cascades.
+    fn get_set(&self) -> Cow<'_, OpenSet> {
+        match &self.certified_set {
+            Some(set) => Cow::Borrowed(set),
+            None => Cow::Owned(OpenSet::build_initial(&self.directory).unwrap_or_default()),
+        }
+    }
+
     fn get_activity(&self, id: CascadeId) -> Activity {
-        let state = self.directory.get_cascade(id).map(|cascade| cascade.state);
-        let find_activity = |set: &OpenSet| match set.cascades.contains(&id) {
+        let (state, set) =
+            (self.directory.get_cascade(id).map(|cascade| cascade.state), self.get_set());
+        match state != Some(CascadeState::Reserve) || set.cascades.contains(&id) {
             true => Activity::Open,
             false => Activity::Closed(set.last_sequences.get(&id).copied()),
-        };
-        match &self.certified_set {
-            _ if state != Some(CascadeState::Reserve) => Activity::Open,
-            Some(set) => find_activity(set),
-            None => find_activity(&OpenSet::build_initial(&self.directory).unwrap_or_default()),
         }
+    }
+
+    fn is_coordinator(&self, id: CascadeId) -> bool {
+        self.get_set().iter_coordinators().any(|item| item == id)
     }
 }
 
@@ -81,9 +93,10 @@ impl OpenSetWatch {
         });
     }
 
-    /// Returns whether the newest known set has `id`, and it is not closing.
-    pub fn is_open(&self, id: CascadeId) -> bool {
-        self.0.borrow().certified_set.as_ref().is_some_and(|set| set.is_open(id))
+    /// Returns whether `id` coordinates the newest certified set.
+    pub fn is_coordinator(&self, id: CascadeId) -> bool {
+        let view = self.0.borrow();
+        view.certified_set.is_some() && view.is_coordinator(id)
     }
 
     /// The future polls `group` while its cascade may publish batches, and keeps it dormant otherwise.
@@ -172,13 +185,21 @@ impl OpenSetWatch {
         interval.mul_f64(rand::random_range(0.5..1.5))
     }
 
-    /// Keeps a long poll open at f+1 members while the network has reserve cascades. Never returns.
+    /// Asks f+1 members for the set while the network has reserve cascades. Only a coordinator gets long
+    /// polls, or each change would bring certificates from all open cascades. Never returns.
     async fn poll_open_set(&self, group: &ExitGroup) {
+        let id = group.committee.cascade;
         let poll_member = async |member| {
             loop {
                 self.0.subscribe().wait_for(|view| view.directory.has_reserve_cascade()).await.ok();
-                join(self.query_open_set(group, member, MAX_WAIT_MS), sleep(MIN_POLL_INTERVAL))
-                    .await;
+                let open_count = self.0.borrow().get_set().cascades.len().max(1);
+                let delay = FALLBACK_QUERY_INTERVAL
+                    .mul_f64(open_count as f64 * rand::random_range(0.0..2.0));
+                let mut views = self.0.subscribe();
+                let is_coordinator =
+                    timeout(delay, views.wait_for(|view| view.is_coordinator(id))).await.is_ok();
+                let wait_ms = if is_coordinator { MAX_WAIT_MS } else { 0 };
+                join(self.query_open_set(group, member, wait_ms), sleep(MIN_POLL_INTERVAL)).await;
             }
         };
         join_all(choose_members(group).map(poll_member)).await;

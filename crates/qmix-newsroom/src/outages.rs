@@ -28,7 +28,8 @@ impl ExitNetwork {
         loop {
             let directory = self.get_directory();
             let active = directory.cascades.iter().filter(|item| match item.state {
-                CascadeState::Reserve => self.open_set.is_open(item.id),
+                // The coordinators replace any other reserve cascade that fails.
+                CascadeState::Reserve => self.open_set.is_coordinator(item.id),
                 state => state == CascadeState::Active,
             });
             let checks = active.map(|cascade| {

@@ -66,6 +66,7 @@ pub struct Requests {
     pub stalled_batch: watch::Sender<u64>,
     /// Counts the requests for [`CASCADE`].
     pub request_count: AtomicU64,
+    pub open_set_request_count: AtomicU64,
     /// The members of cascades 0 and 1 serve it.
     pub open_set: watch::Sender<Option<OpenSetCertificate>>,
     reply_files: Mutex<Vec<Arc<ReplyFile>>>,
@@ -141,7 +142,10 @@ async fn serve_request(
 ) -> Vec<u8> {
     backlog.requests.request_count.fetch_add(1, Ordering::SeqCst);
     match operation.as_str() {
-        "open-set" => serve_open_set(State(backlog)).await,
+        "open-set" => {
+            backlog.requests.open_set_request_count.fetch_add(1, Ordering::SeqCst);
+            serve_open_set(State(backlog)).await
+        }
         "shard" => encode(&None::<PartShard>),
         "read" => {
             let query: ReadQuery = borsh::from_slice(&body).unwrap();

@@ -116,3 +116,17 @@ async fn follower_forgets_the_set_of_a_removed_cascade() {
     network.group.requests.open_set.send_replace(Some(certificate));
     assert!(network.deliver_tip(Duration::from_millis(10)).await < Duration::from_secs(100));
 }
+
+#[tokio::test]
+async fn open_cascade_that_does_not_coordinate_is_asked_for_the_set_rarely() {
+    let network = Network::start().await;
+    let cascades = [&ACTIVE_CASCADES[..], &[CASCADE]].concat();
+    let set = OpenSet { sequence: 5, cascades, ..OpenSet::default() };
+    let certificate = network.group.certify_open_set(CASCADE, set);
+    network.group.requests.open_set.send_replace(Some(certificate));
+    let (start_time, count) =
+        (tokio::time::Instant::now(), &network.group.requests.open_set_request_count);
+    network.advance_until(Duration::from_secs(1), || count.load(SeqCst) >= 60).await;
+    // The mock answers at once, so long polls would take 20 s. The expected time is 300 s.
+    assert!(start_time.elapsed() > Duration::from_secs(160), "{:?}", start_time.elapsed());
+}
