@@ -5,7 +5,7 @@
 //! digit is +1; the others are their negations. Building it takes the doublings that a ladder
 //! would repeat for every scalar.
 
-use super::edwards::{Addend, ExtendedPoint};
+use super::edwards::{Addend, ExtendedPoint, PointPair};
 use super::field::Reduced;
 use super::inversion::invert;
 use super::scalar::ScalarVector;
@@ -27,6 +27,9 @@ impl<const TOOTH_COUNT: usize> CombShape<TOOTH_COUNT> {
     /// The number of table entries of one comb.
     pub(super) const ENTRY_COUNT: usize = 1 << (TOOTH_COUNT - 1);
 
+    /// One comb of consecutive digits, whose table has the odd multiples of a point.
+    pub(super) const WINDOW: Self = Self { comb_count: 1, spacing: 1 };
+
     pub(super) const fn new(comb_count: usize) -> Self {
         let spacing = SCALAR_BITS.div_ceil(comb_count * TOOTH_COUNT);
         assert!(comb_count * TOOTH_COUNT * spacing <= 260, "a scalar vector has 260 bits");
@@ -37,54 +40,38 @@ impl<const TOOTH_COUNT: usize> CombShape<TOOTH_COUNT> {
         self.comb_count * Self::ENTRY_COUNT
     }
 
-    /// Replaces `entries` with the concatenated tables of `points`. In an entry's index within its
-    /// comb, bit i is set if tooth i has the digit +1.
+    /// Replaces `entries` with the concatenated tables of `points`, in the order of [`encode_digits`].
     pub(super) fn build_tables<V: FieldVector>(
         self,
         points: &[(ExtendedPoint<V>, LaneMask)],
         entries: &mut Vec<Addend<V>>,
     ) {
-        entries.clear();
-        entries.reserve(points.len() * self.get_table_length());
-        let mut builder = AffineBuilder::new(entries);
-        let mut sums = Vec::with_capacity(Self::ENTRY_COUNT);
-        for (point, _) in points {
-            let mut tooth = *point;
-            for comb in 0..self.comb_count {
-                if comb > 0 {
-                    tooth = with_features!(V, { tooth.double_repeatedly(self.spacing) });
-                }
-                tooth = self.sum_teeth(tooth, &mut sums);
-                builder.append_points(&sums);
-            }
-        }
-        builder.finish();
-    }
-
-    /// Replaces `sums` with the entries of the comb that starts at `tooth`. Returns its last tooth.
-    fn sum_teeth<V: FieldVector>(
-        self,
-        mut tooth: ExtendedPoint<V>,
-        sums: &mut Vec<ExtendedPoint<V>>,
-    ) -> ExtendedPoint<V> {
         with_features!(V, {
-            let mut lower_sum = tooth;
-            let mut doubled_teeth = [tooth; TOOTH_COUNT];
-            for index in 0..TOOTH_COUNT - 1 {
-                if index > 0 {
-                    lower_sum = lower_sum.add(&tooth, 0);
+            entries.clear();
+            entries.reserve(points.len() * self.get_table_length());
+            // All entries share one inversion. Until then, they hold x and y times the product of all
+            // denominators so far, and one of those. No point of the curve has a denominator of 0.
+            let mut product = Reduced::from_small(1);
+            for (point, _) in points {
+                let mut teeth = [*point; TOOTH_COUNT];
+                for position in 1..self.comb_count * TOOTH_COUNT {
+                    let previous = &teeth[(position - 1) % TOOTH_COUNT];
+                    teeth[position % TOOTH_COUNT] = previous.double_repeatedly(self.spacing);
+                    if position % TOOTH_COUNT == TOOTH_COUNT - 1 {
+                        append_comb(&teeth, &mut product, entries);
+                    }
                 }
-                doubled_teeth[index] = tooth.double_repeatedly(1);
-                tooth = doubled_teeth[index].double_repeatedly(self.spacing - 1);
             }
-            sums.clear();
-            sums.push(tooth.add(&lower_sum, ALL_LANES));
-            for doubled_tooth in &doubled_teeth[..TOOTH_COUNT - 1] {
-                for index in 0..sums.len() {
-                    sums.push(sums[index].add(doubled_tooth, 0));
+            let mut inverse = invert(&product);
+            for pair in entries.chunks_mut(2).rev() {
+                let pair_inverse = inverse;
+                for entry in pair {
+                    let [x, y, denominator] = entry.0;
+                    *entry =
+                        Addend::from_affine(&x.multiply(&pair_inverse), &y.multiply(&pair_inverse));
+                    inverse = inverse.multiply(&denominator).reduce();
                 }
             }
-            tooth
         })
     }
 
@@ -111,13 +98,14 @@ impl<const TOOTH_COUNT: usize> CombShape<TOOTH_COUNT> {
         for offset in (0..self.spacing).rev() {
             for comb in 0..self.comb_count {
                 let digits = &positive_lanes[offset + comb * TOOTH_COUNT * self.spacing..];
-                let negated_lanes = !digits[(TOOTH_COUNT - 1) * self.spacing];
-                let mut index_bits = [0; TOOTH_COUNT];
-                for tooth in 0..TOOTH_COUNT {
-                    index_bits[tooth] = digits[tooth * self.spacing] ^ negated_lanes;
-                }
-                let needs_t = comb + 1 < self.comb_count;
-                sum = sum.add_affine(&select_entry(comb, &index_bits), negated_lanes, needs_t);
+                let (index_bits, negated_lanes) =
+                    encode_digits(std::array::from_fn(|tooth| digits[tooth * self.spacing]));
+                let entry = select_entry(comb, &index_bits);
+                sum = if offset + 1 == self.spacing && comb == 0 {
+                    ExtendedPoint::from_addend(&entry, negated_lanes)
+                } else {
+                    sum.add_affine(&entry, negated_lanes, comb + 1 < self.comb_count)
+                };
             }
             if offset > 0 {
                 sum = sum.double_repeatedly(1);
@@ -128,40 +116,52 @@ impl<const TOOTH_COUNT: usize> CombShape<TOOTH_COUNT> {
     }
 }
 
-/// Converts points to table entries with one inversion, and without temporary storage: until then an
-/// entry holds z, and x and y times the product of the earlier entries' z. No point of the curve has z = 0.
-pub(super) struct AffineBuilder<'a, V: FieldVector> {
-    entries: &'a mut Vec<Addend<V>>,
-    product: Reduced<V>,
+/// Takes the lanes in which each tooth has the digit +1. Returns the lanes in which each bit of the
+/// entry's index is set, and those in which the entry is negated.
+///
+/// Bit 0 is set if tooth 1 has the last tooth's digit, bit 1 if the teeth 0 and 1 differ, and a higher
+/// bit if that tooth has the last one's digit.
+#[inline(always)]
+pub(super) fn encode_digits<const TOOTH_COUNT: usize>(
+    digits: [LaneMask; TOOTH_COUNT],
+) -> ([LaneMask; TOOTH_COUNT], LaneMask) {
+    let negated_lanes = !digits[TOOTH_COUNT - 1];
+    let mut index_bits = digits.map(|lanes| lanes ^ negated_lanes);
+    (index_bits[0], index_bits[1]) = (index_bits[1], digits[0] ^ digits[1]);
+    (index_bits, negated_lanes)
 }
 
-impl<'a, V: FieldVector> AffineBuilder<'a, V> {
-    /// `entries` must be empty.
-    pub(super) fn new(entries: &'a mut Vec<Addend<V>>) -> Self {
-        Self { entries, product: with_features!(V, { Reduced::from_small(1) }) }
+/// Appends the entries of the comb of `teeth`, and multiplies `product` by their denominators.
+fn append_comb<V: FieldVector, const TOOTH_COUNT: usize>(
+    teeth: &[ExtendedPoint<V>; TOOTH_COUNT],
+    product: &mut Reduced<V>,
+    entries: &mut Vec<Addend<V>>,
+) {
+    let mut upper_sums = vec![teeth[TOOTH_COUNT - 1]];
+    for tooth in teeth[2..TOOTH_COUNT - 1].iter().rev() {
+        let operand = tooth.to_operand();
+        let pairs = upper_sums.iter().map(|sum| sum.subtract_and_add(&operand));
+        upper_sums = pairs.flat_map(|pair| pair.to_points()).collect();
     }
-
-    pub(super) fn append_points(&mut self, points: &[ExtendedPoint<V>]) {
-        with_features!(V, {
-            for point in points {
-                let (x, y, z) = (point.x.reduce(), point.y.reduce(), point.z.reduce());
-                let (x, y) = (x.multiply(&self.product), y.multiply(&self.product));
-                self.entries.push(Addend([x.reduce(), y.reduce(), z]));
-                self.product = self.product.multiply(&z).reduce();
+    let [difference, sum] = teeth[1].subtract_and_add(&teeth[0].to_operand()).to_points();
+    let lower_sums = [sum.to_operand(), difference.to_operand()];
+    with_features!(V, {
+        for upper_sum in &upper_sums {
+            for lower_sum in &lower_sums {
+                let PointPair { numerators, denominators } = upper_sum.subtract_and_add(lower_sum);
+                let factors = [
+                    denominators[0].multiply(product).reduce(),
+                    denominators[1].multiply(product).reduce(),
+                ];
+                *product = factors[0].multiply(&denominators[1]).reduce();
+                for index in 0..2 {
+                    let x = numerators[index][0].multiply(&factors[1 - index]).reduce();
+                    let y = numerators[index][1].multiply(&factors[index]).reduce();
+                    entries.push(Addend([x, y, denominators[index]]));
+                }
             }
-        })
-    }
-
-    pub(super) fn finish(self) {
-        with_features!(V, {
-            let mut inverse = invert(&self.product);
-            for entry in self.entries.iter_mut().rev() {
-                let [x, y, z] = entry.0;
-                *entry = Addend::from_affine(&x.multiply(&inverse), &y.multiply(&inverse));
-                inverse = inverse.multiply(&z).reduce();
-            }
-        })
-    }
+        }
+    })
 }
 
 /// Selects each lane's entry with a binary tree of selections over all 8 or 16 `entries`.

@@ -35,6 +35,33 @@ pub(super) struct ExtendedPoint<V> {
 #[derive(Clone, Copy)]
 pub(super) struct Addend<V: FieldVector>(pub(super) [Reduced<V>; 3]);
 
+/// An [`Addend`] whose coordinates are times z, with that z.
+pub(super) struct Operand<V: FieldVector>(Addend<V>, Reduced<V>);
+
+/// The difference and the sum of two points, which share their denominators.
+pub(super) struct PointPair<V: FieldVector> {
+    /// Those of x and of y, for each point.
+    pub(super) numerators: [[Reduced<V>; 2]; 2],
+    /// That of x, for each point. It is also the denominator of the other point's y.
+    pub(super) denominators: [Reduced<V>; 2],
+}
+
+impl<V: FieldVector> PointPair<V> {
+    pub(super) fn to_points(&self) -> [ExtendedPoint<V>; 2] {
+        with_features!(V, {
+            let z = self.denominators[0].multiply(&self.denominators[1]);
+            let mut points = [ExtendedPoint { x: z, y: z, z, t: z }; 2];
+            for index in 0..2 {
+                let [e, h] = &self.numerators[index];
+                points[index].x = e.multiply(&self.denominators[1 - index]);
+                points[index].y = h.multiply(&self.denominators[index]);
+                points[index].t = e.multiply(h);
+            }
+            points
+        })
+    }
+}
+
 impl<V: FieldVector> Addend<V> {
     #[inline(always)]
     pub(super) fn from_affine(x: &Unreduced<V>, y: &Unreduced<V>) -> Self {
@@ -66,6 +93,17 @@ impl<V: FieldVector> ExtendedPoint<V> {
     #[inline(always)]
     pub(super) fn from_affine(x: &Reduced<V>, y: &Reduced<V>) -> Self {
         Self { x: x.widen(), y: y.widen(), z: Reduced::from_small(1).widen(), t: x.multiply(y) }
+    }
+
+    /// Returns the point of `addend`, negated in `negated_lanes`.
+    #[inline(always)]
+    pub(super) fn from_addend(addend: &Addend<V>, negated_lanes: LaneMask) -> Self {
+        let [sum, difference, _] = &addend.0;
+        let a = difference.select(negated_lanes, sum).widen();
+        let b = sum.select(negated_lanes, difference).widen();
+        let (e, h) = (b.subtract(&a).reduce(), b.add(&a).reduce());
+        let (x, y) = (e.widen().add(&e.widen()), h.widen().add(&h.widen()));
+        Self { x, y, z: Reduced::from_small(4).widen(), t: e.multiply(&h) }
     }
 
     /// Doubles the points `count` times, at least once.
@@ -120,6 +158,29 @@ impl<V: FieldVector> ExtendedPoint<V> {
             let z = self.z.reduce().multiply(&other.z.reduce());
             let addend = Addend::from_coordinates(&other.x, &other.y, &other.t);
             Self { z, ..*self }.add_affine(&addend, negated_lanes, true)
+        })
+    }
+
+    pub(super) fn to_operand(self) -> Operand<V> {
+        with_features!(V, {
+            Operand(Addend::from_coordinates(&self.x, &self.y, &self.t), self.z.reduce())
+        })
+    }
+
+    /// Takes 6 multiplications for both results.
+    pub(super) fn subtract_and_add(&self, Operand(addend, z): &Operand<V>) -> PointPair<V> {
+        with_features!(V, {
+            let (sum, difference) =
+                (self.y.add(&self.x).reduce(), self.y.subtract(&self.x).reduce());
+            let (c, half_d) = (self.t.reduce().multiply(&addend.0[2]), self.z.reduce().multiply(z));
+            let (d, mut numerators) = (half_d.add(&half_d), [[sum; 2]; 2]);
+            // A negation exchanges y + x and y - x.
+            for index in 0..2 {
+                let (a, b) =
+                    (difference.multiply(&addend.0[index]), sum.multiply(&addend.0[1 - index]));
+                numerators[index] = [b.subtract(&a).reduce(), b.add(&a).reduce()];
+            }
+            PointPair { numerators, denominators: [d.subtract(&c).reduce(), d.add(&c).reduce()] }
         })
     }
 

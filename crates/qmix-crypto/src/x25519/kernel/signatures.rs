@@ -8,7 +8,7 @@ use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use rand::Rng;
 use sha2::{Digest, Sha512};
 
-use super::comb::{AffineBuilder, select_entry};
+use super::comb::{CombShape, encode_digits, select_entry};
 use super::edwards::ExtendedPoint;
 use super::field::Reduced;
 use super::inversion::{compute_square_roots, encode_fractions, invert_all};
@@ -19,7 +19,7 @@ use crate::x25519::ed25519::{EdwardsEncoding, SignedDigest};
 
 /// A window has this many digits, each +1 or -1, so it selects an odd multiple from -15 to 15.
 const WINDOW_BITS: usize = 4;
-const ENTRY_COUNT: usize = 1 << (WINDOW_BITS - 1);
+const SHAPE: CombShape<WINDOW_BITS> = CombShape::WINDOW;
 /// The windows of a scalar below twice the group order.
 const FULL_WINDOW_COUNT: usize = 64;
 /// The windows of an odd factor with 128 random bits.
@@ -55,7 +55,7 @@ pub(super) fn verify_signatures<V: FieldVector>(items: &[SignedDigest]) -> bool 
     }
     push_vector(&generator_terms, FULL_WINDOW_COUNT);
     let points = decompress_points::<V>(&encodings);
-    points.iter().all(|point| has_all_lanes::<V>(point.valid_lanes))
+    points.iter().all(|&(_, valid_lanes)| has_all_lanes::<V>(valid_lanes))
         && has_all_lanes::<V>(find_small_order_sums(&points, &coefficients))
 }
 
@@ -68,9 +68,8 @@ fn compute_challenge(item: &SignedDigest) -> Scalar {
 pub(super) fn convert_keys<V: FieldVector>(keys: &[EdwardsEncoding]) -> Vec<Point> {
     let mut fractions = Vec::new();
     with_features!(V, {
-        for AffinePoint { x, y, valid_lanes } in decompress_points::<V>(keys) {
-            let y = Reduced::from_small(1).select(valid_lanes, &y);
-            fractions.push(ExtendedPoint::from_affine(&x, &y).to_montgomery());
+        for (point, _) in decompress_points::<V>(keys) {
+            fractions.push(point.to_montgomery());
         }
     });
     encode_fractions(&fractions)[..keys.len()].to_vec()
@@ -80,15 +79,12 @@ fn has_all_lanes<V: FieldVector>(lanes: LaneMask) -> bool {
     lanes.trailing_ones() as usize >= V::LANE_COUNT
 }
 
-struct AffinePoint<V: FieldVector> {
-    x: Reduced<V>,
-    y: Reduced<V>,
-    /// The lanes whose y belongs to a point of the curve.
-    valid_lanes: LaneMask,
-}
-
+/// Each vector comes with the mask of its lanes that are on the curve. The others have y = 1.
+///
 /// As ZIP-215 requires, this accepts a y from p upward, and x = 0 with either sign.
-fn decompress_points<V: FieldVector>(encodings: &[EdwardsEncoding]) -> Vec<AffinePoint<V>> {
+fn decompress_points<V: FieldVector>(
+    encodings: &[EdwardsEncoding],
+) -> Vec<(ExtendedPoint<V>, LaneMask)> {
     with_features!(V, {
         // x^2 = 121666 (y^2 - 1) / (121666 - 121665 y^2), whose denominator is never 0.
         let constant = Reduced::<V>::from_small(121_666).widen();
@@ -107,11 +103,10 @@ fn decompress_points<V: FieldVector>(encodings: &[EdwardsEncoding]) -> Vec<Affin
             let signs = encodings.iter().rev().map(|encoding| encoding[31] >> 7);
             let sign_lanes = signs.fold(0, |lanes, sign| lanes << 1 | sign);
             let negated = Reduced::from_small(0).widen().subtract(&root.widen()).reduce();
-            points.push(AffinePoint {
-                x: root.select(sign_lanes ^ root.find_odd_lanes(), &negated),
-                y: Reduced::decode(encodings),
-                valid_lanes: square_lanes | root.find_zero_lanes(),
-            });
+            let x = root.select(sign_lanes ^ root.find_odd_lanes(), &negated);
+            let valid_lanes = square_lanes | root.find_zero_lanes();
+            let y = Reduced::from_small(1).select(valid_lanes, &Reduced::decode(encodings));
+            points.push((ExtendedPoint::from_affine(&x, &y), valid_lanes));
         }
         points
     })
@@ -120,19 +115,17 @@ fn decompress_points<V: FieldVector>(encodings: &[EdwardsEncoding]) -> Vec<Affin
 /// Returns the lanes in which the sum of `points` times `coefficients` has an order of at most 8.
 /// Each coefficient comes with its number of windows, and must be odd unless that is the full one.
 fn find_small_order_sums<V: FieldVector>(
-    points: &[AffinePoint<V>],
+    points: &[(ExtendedPoint<V>, LaneMask)],
     coefficients: &[(ScalarVector<V>, usize)],
 ) -> LaneMask {
-    let mut tables = Vec::with_capacity(points.len() * ENTRY_COUNT);
-    let mut builder = AffineBuilder::new(&mut tables);
-    points.iter().for_each(|point| builder.append_points(&list_odd_multiples(point)));
-    builder.finish();
+    let mut tables = Vec::new();
+    SHAPE.build_tables(points, &mut tables);
     let scalars = Vec::from_iter(coefficients.iter().map(|(scalar, _)| scalar.make_odd()));
     with_features!(V, {
         let mut sum = ExtendedPoint::<V>::get_neutral();
         for window in (0..FULL_WINDOW_COUNT).rev() {
             sum = sum.double_repeatedly(WINDOW_BITS);
-            for (index, table) in tables.chunks(ENTRY_COUNT).enumerate() {
+            for (index, table) in tables.chunks(SHAPE.get_table_length()).enumerate() {
                 let (scalar, window_count) = (&scalars[index], coefficients[index].1);
                 if window >= window_count {
                     continue;
@@ -142,23 +135,11 @@ fn find_small_order_sums<V: FieldVector>(
                 for digit in 0..WINDOW_BITS - usize::from(window + 1 == window_count) {
                     digits[digit] = scalar.test_bit(window * WINDOW_BITS + digit + 1);
                 }
-                let negated_lanes = !digits[WINDOW_BITS - 1];
-                let entry = select_entry(table, &digits.map(|lanes| lanes ^ negated_lanes));
-                sum = sum.add_affine(&entry, negated_lanes, true);
+                let (index_bits, negated_lanes) = encode_digits(digits);
+                sum = sum.add_affine(&select_entry(table, &index_bits), negated_lanes, true);
             }
         }
         // Of the points of prime order, only the neutral one has x = 0.
         sum.double_repeatedly(3).x.reduce().find_zero_lanes()
-    })
-}
-
-fn list_odd_multiples<V: FieldVector>(point: &AffinePoint<V>) -> [ExtendedPoint<V>; ENTRY_COUNT] {
-    with_features!(V, {
-        let mut multiples = [ExtendedPoint::from_affine(&point.x, &point.y); ENTRY_COUNT];
-        let doubled = multiples[0].double_repeatedly(1);
-        for index in 1..ENTRY_COUNT {
-            multiples[index] = multiples[index - 1].add(&doubled, 0);
-        }
-        multiples
     })
 }
