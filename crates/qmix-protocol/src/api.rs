@@ -14,6 +14,7 @@ use crate::directory::Directory;
 use crate::ids::{BatchNumber, CascadeId, Epoch, GroupIndex, MemberIndex, MemberSet};
 use crate::open_set::OpenSetView;
 use crate::packet_format::PacketFormat;
+use crate::priority::Priority;
 use crate::signed_status::{StatusNonce, StatusProof};
 
 /// A request that needs the entry member's state machine.
@@ -378,6 +379,9 @@ pub struct MemberStatus {
     /// Present in the entry group.
     #[serde(default)]
     pub load: Option<AdmissionLoad>,
+    /// The gateway refuses health checks below this priority as `Overloaded`, even without a `refusal`.
+    #[serde(skip)]
+    pub min_priority: Option<Priority>,
     /// The gateway would take a packet with a stamp of the highest level, even if `refusal` is set.
     #[serde(skip)]
     pub is_accepting_stamps: bool,
@@ -419,6 +423,14 @@ impl MemberStatus {
             Some(refusal) => Err(refusal.clone()),
             None => (self.submission_epoch.filter(|epoch| self.epoch_keys.contains_key(epoch)))
                 .ok_or(build_refusal(RefusalReason::NotReady)),
+        }
+    }
+
+    /// Returns whether the gateway answers a health check of `priority` with `Overloaded`.
+    pub fn is_overloaded(&self, priority: Priority) -> bool {
+        match &self.refusal {
+            Some(refusal) => refusal.reason == RefusalReason::Overloaded,
+            None => Some(priority) < self.min_priority,
         }
     }
 

@@ -21,6 +21,7 @@ pub mod mailbox;
 pub mod open_set;
 pub mod packet_format;
 mod peer_blocklist;
+pub mod priority;
 pub mod rate_limit;
 pub mod replies;
 pub mod signed_status;

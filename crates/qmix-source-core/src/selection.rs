@@ -24,18 +24,20 @@ use crate::source::Session;
 const MAX_INACTIVE_RETRY_COUNT: usize = 5;
 /// A retry checks at most this many random active cascades, and as many others.
 pub(crate) const MAX_RETRIED_CASCADE_COUNT: usize = 2;
-/// A source turns to stamps after this many overloaded cascades. The first takes f+1 connections,
-/// which proves that the network is short of capacity, and each other one takes one.
+/// A search ends after this many overloaded cascades, and a retry after one fewer.
 const MAX_OVERLOADED_CASCADE_COUNT: usize = 3;
 /// After a search that found only overloaded cascades, a source searches this often again before it
 /// turns to stamps, since a posted packet cannot move to another cascade. The delays add up to about 20 s.
-const MAX_OVERLOAD_RETRY_COUNT: usize = 6;
+const MAX_OVERLOAD_RETRY_COUNT: usize = 7;
 
 /// How one search treats overloaded cascades.
 #[derive(Clone, Copy)]
 struct OverloadRules {
-    /// The first overloaded cascade was found in an earlier search.
+    /// An earlier search has found only overloaded cascades.
     is_retry: bool,
+    /// The requests start at the lowest priority, because a refusal leaves the source another cascade.
+    is_deferrable: bool,
+    /// No search follows. So f+1 members of one group must confirm the overload, and stamps are allowed.
     may_use_stamps: bool,
 }
 
@@ -61,12 +63,19 @@ impl Session {
                 }
             }
             let is_view_current = || self.network.get_version() == view.directory.version;
+            let (has_alternative, is_retry) =
+                (view.partition_cascades().0.len() > 1, overload_retry_count > 0);
             // A page has its next slot instead.
             let may_retry = !self.tracks_congestion
                 && overload_retry_count < MAX_OVERLOAD_RETRY_COUNT
-                && view.partition_cascades().0.len() > 1;
-            let rules =
-                OverloadRules { is_retry: overload_retry_count > 0, may_use_stamps: !may_retry };
+                && has_alternative;
+            let rules = OverloadRules {
+                is_retry,
+                is_deferrable: has_alternative
+                    && !is_retry
+                    && evidence == EpochEvidence::SignedStatus,
+                may_use_stamps: !may_retry,
+            };
             let mut result =
                 self.find_accepting_cascade(&view, active_ids, preferred_id, evidence, rules).await;
             match result {
@@ -90,8 +99,11 @@ impl Session {
                 }
                 Err(RefusalError::Refusing { reason: RefusalReason::Overloaded, .. }) => {
                     if may_retry {
+                        // The first search may not have reached the highest priority.
+                        if is_retry {
+                            self.wait_for_retry(overload_retry_count).await;
+                        }
                         overload_retry_count += 1;
-                        self.wait_for_retry(overload_retry_count).await;
                         continue;
                     }
                 }
@@ -118,7 +130,7 @@ impl Session {
         mut ids: Vec<CascadeId>,
         preferred_id: Option<CascadeId>,
         evidence: EpochEvidence,
-        OverloadRules { is_retry, may_use_stamps }: OverloadRules,
+        OverloadRules { is_retry, is_deferrable, may_use_stamps }: OverloadRules,
     ) -> Result<Admission, RefusalError> {
         let (mut result, mut overloaded_count) =
             (Err(RefusalError::NoActiveCascade), usize::from(is_retry));
@@ -145,13 +157,18 @@ impl Session {
             let Some(cascade) = draw.ids.pop_front().and_then(|id| view.get_cascade(id)) else {
                 continue;
             };
-            let overload_policy = if overloaded_count == 0 {
+            // Cheaters can thus send a source on to a random cascade, but only as often as it draws them.
+            let policy = if may_use_stamps && first_overloaded.is_none() {
                 OverloadPolicy::RequireVotes
             } else {
                 OverloadPolicy::TrustOneMember
             };
+            // After the refusals of f+1 members, the priority is the highest.
+            let failure_count = (is_deferrable && !(may_use_stamps && first_overloaded.is_some()))
+                .then_some(overloaded_count);
             let members = self.shuffle_members(cascade.entry_committee().members());
-            result = self.check_health_with(cascade, &members, evidence, overload_policy).await;
+            result =
+                self.check_health_with(cascade, &members, evidence, policy, failure_count).await;
             let Err(error) = &result else {
                 if Some(cascade.id) == preferred_id || draw.handle_acceptance(cascade.id) {
                     break;

@@ -91,8 +91,8 @@ async fn source_retries_only_a_sample_of_the_inactive_cascades() {
 
 #[tokio::test]
 async fn source_tries_each_further_overloaded_cascade_with_one_connection() {
-    // The first search ends after three cascades, and each of 6 retries after two.
-    assert_eq!(count_health_requests(Behavior::Refuse).await, 3 + 1 + 1 + 6 * 2);
+    // The first search ends after three cascades, and each of 7 retries after two. The last needs f+1 members.
+    assert_eq!(count_health_requests(Behavior::Refuse).await, 3 + 7 * 2 + 2);
 }
 
 /// Cover that kept to the buckets of the source's own version would show that version.

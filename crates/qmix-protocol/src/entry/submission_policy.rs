@@ -98,6 +98,7 @@ impl SubmissionPolicy<'_> {
         status.submission_epoch = view.epoch_keys.contains_key(&epoch).then_some(epoch);
         status.refusal =
             self.find_refusal(now, view, epoch, Check::HEALTH, true).map(build_refusal);
+        status.min_priority = Some(self.admission.min_priority);
         status.is_accepting_stamps =
             self.find_refusal(now, view, epoch, Check::for_stamp(u8::MAX), true).is_none();
         status.epoch_keys = view.epoch_keys.clone();

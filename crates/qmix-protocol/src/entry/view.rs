@@ -31,6 +31,8 @@ pub struct View<'a> {
     /// The (f+1)-th lowest and the (f+1)-th highest rate that the members propose for a lane, if a
     /// quorum proposes one.
     pub lane_rate_bounds: Option<(f64, f64)>,
+    /// The part of the recent time in which the member had a peeling job.
+    pub peeling_utilization: f64,
     /// The other entry members that are recovering, and need a new epoch.
     pub abstaining_members: MemberSet,
     /// The members whose lanes take packets only in a new epoch, including this one.

@@ -171,6 +171,10 @@ impl ResourceMonitor {
         }
     }
 
+    pub fn compute_peeling_utilization(&self) -> f64 {
+        self.peeling_jobs.compute_utilization()
+    }
+
     /// Returns the milliseconds that a write takes, or 0 if the disk is not slow.
     pub fn get_write_ms(&self) -> u32 {
         let duration = self.write_durations.iter().min().filter(|&&duration| {

@@ -60,7 +60,13 @@ impl RunningMember {
                 context.send(peer, Message::Resynchronize);
             }
             (Input::Request { id, request }, Some(entry)) => {
-                let view = build_entry_view(context, &self.keys, &self.mixer, &self.health);
+                let view = build_entry_view(
+                    context,
+                    &self.keys,
+                    &self.mixer,
+                    &self.health,
+                    &self.resources,
+                );
                 entry.handle_request(context, id, request, &view);
             }
             (Input::Request { id, request }, None) => {

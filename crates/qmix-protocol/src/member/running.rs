@@ -68,6 +68,7 @@ pub fn build_entry_view<'a>(
     keys: &'a Keys,
     mixer: &'a Mixer,
     health: &Health,
+    resources: &ResourceMonitor,
 ) -> entry::View<'a> {
     let reachable_members = health.select_members(context.own_group(), |_| true);
     let abstaining_members =
@@ -83,6 +84,7 @@ pub fn build_entry_view<'a>(
         groups: health.cascade().groups.clone(),
         link_delay: health.compute_link_delay(),
         lane_rate_bounds: health.find_lane_rate_bounds(context),
+        peeling_utilization: resources.compute_peeling_utilization(),
         is_batch_requested: health.cascade().is_batch_requested,
         abstaining_members,
         closed_lanes: health.list_closed_lanes(context.own_group()),
@@ -268,7 +270,8 @@ impl RunningMember {
         self.poll_keys(context);
         self.acceptor.poll(context, self.ledger.next_batch);
         if let Some(entry) = &mut self.entry {
-            let view = build_entry_view(context, &self.keys, &self.mixer, &self.health);
+            let view =
+                build_entry_view(context, &self.keys, &self.mixer, &self.health, &self.resources);
             entry.poll(context, &view);
             if let Some(epoch) = entry.get_opening_epoch() {
                 self.opening.poll(context, epoch);
@@ -352,7 +355,8 @@ impl RunningMember {
         let body = if batch == BatchNumber::CEREMONY {
             Some(ReportBody::Ceremony)
         } else if let Some(entry) = &mut self.entry {
-            let mut view = build_entry_view(context, &self.keys, &self.mixer, &self.health);
+            let mut view =
+                build_entry_view(context, &self.keys, &self.mixer, &self.health, &self.resources);
             let (stage, has_outage) = (self.ledger.entry.stage, view.unavailable.is_some());
             let cost = IdleBatchLimit::find_cost(context, stage, has_outage);
             view.is_batch_requested &=
@@ -400,7 +404,8 @@ impl RunningMember {
         status.lying_members = context.get_misbehaving_members();
         self.keys.update_status(status);
         if let Some(entry) = &self.entry {
-            let view = build_entry_view(context, &self.keys, &self.mixer, &self.health);
+            let view =
+                build_entry_view(context, &self.keys, &self.mixer, &self.health, &self.resources);
             entry.update_status(now, &view, status);
             status.load = Some(entry.compute_load(context));
             let proof = status.submission_epoch.and_then(|epoch| self.opening.proofs.get(&epoch));

@@ -35,6 +35,7 @@ const NO_QUORUM: Refusal = Refusal {
     reason: RefusalReason::NoQuorum { group: ENTRY_GROUP },
     retry_after_ms: RETRY_AFTER_MS,
 };
+const OVERLOADED: Refusal = Refusal { reason: RefusalReason::Overloaded, ..NO_QUORUM };
 /// A member ends a status round sooner, unless its thread or its disk is blocked.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(1200);
 
@@ -72,19 +73,17 @@ pub fn build_router() -> Router<RelayHandle> {
 pub async fn list_health(relay: RelayHandle, query: HealthQuery) -> Option<HealthList> {
     let mut members = relay.list_members();
     members.retain(|member| is_entry_member(member));
-    let is_overloaded = |member: &Arc<MemberHandle>| {
-        matches!(
-            member.get_status().refusal,
-            Some(Refusal { reason: RefusalReason::Overloaded, .. })
-        )
-    };
-    let overloaded_members = Vec::from_iter(members.iter().filter(|member| is_overloaded(member)));
+    let (overloaded_members, members): (Vec<_>, Vec<_>) =
+        members.into_iter().partition(|member| member.get_status().is_overloaded(query.priority));
     overloaded_members.iter().for_each(|member| member.inputs.record_refused_status_check());
-    if !members.is_empty() && overloaded_members.len() == members.len() {
+    if members.is_empty() && !overloaded_members.is_empty() {
         return None;
     }
     let requests = members.iter().map(|member| request_status_proof(&relay, member, query));
     let mut list = HealthList::default();
+    for member in &overloaded_members {
+        list.answers.insert(member.config.signer.committee.cascade, Health::Refusing(OVERLOADED));
+    }
     for (member, proof) in members.iter().zip(join_all(requests).await) {
         let committee = &member.config.signer.committee;
         let epoch =

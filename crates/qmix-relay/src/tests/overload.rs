@@ -16,6 +16,8 @@ use qmix_protocol::api::{
     Health, MemberStatus, Refusal, RefusalReason, Request, Response, SubmitResponse,
 };
 use qmix_protocol::directory::RelayDescriptor;
+use qmix_protocol::priority::Priority;
+use qmix_protocol::signed_status::StatusNonce;
 use qmix_protocol::{Action, CascadeId, Input};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -174,6 +176,25 @@ async fn only_an_overload_refuses_health_checks_without_a_response() {
         let mut connection = Connection::open(relay, None).await.unwrap();
         let health = connection.get_borsh("/v1/cascades/0/health", 100).await.unwrap();
         assert!(matches!(health, Health::Refusing(actual) if actual == refusal));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn gateway_refuses_the_handshake_of_a_health_check_below_its_priority() {
+    let network = Network::new();
+    let (relay, probe) = network.start_relay(0).await;
+    let min_priority = Some(Priority::MIN_RETRY);
+    *probe.status.lock() = Some(MemberStatus { min_priority, ..MemberStatus::default() });
+    let member = relay.get_handle().get_member(CascadeId(0)).unwrap();
+    wait_until("the status", || member.get_status().min_priority == min_priority).await;
+    for (priority, is_refused) in [(127, true), (128, false)] {
+        let (nonce, relay) = (Some(StatusNonce([1; 16])), network.get_descriptor(0));
+        let mut config = build_client_config(relay.identity.signing_key);
+        config.alpn_protocols =
+            HealthQuery { nonce, priority: Priority(priority) }.list_protocols();
+        let stream = TcpStream::connect(&relay.public_address).await.unwrap();
+        let handshake = TlsConnector::from(Arc::new(config)).connect(get_server_name(), stream);
+        assert_eq!(handshake.await.is_err(), is_refused, "priority {priority}");
     }
 }
 

@@ -13,6 +13,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use qmix_protocol::api::{Health, Refusal, RefusalReason};
 use qmix_protocol::packet_format::PacketFormat;
+use qmix_protocol::priority::Priority;
 use qmix_protocol::signed_status::{EntryStatus, StatusNonce};
 use qmix_protocol::{CascadeId, MemberIndex, MemberSet, Time};
 use rand::Rng;
@@ -110,7 +111,8 @@ impl Session {
         let cascade = view.get_cascade(id).ok_or(RefusalError::UnknownCascade { cascade: id })?;
         let members = self.shuffle_members(cascade.entry_committee().members());
         let policy = OverloadPolicy::RequireVotes;
-        let admission = match self.check_health_with(cascade, &members, evidence, policy).await {
+        let check = self.check_health_with(cascade, &members, evidence, policy, None);
+        let admission = match check.await {
             Err(error) if error.is_overload() => {
                 self.check_stamped_health(cascade, &members).await.ok_or(error)
             }
@@ -127,7 +129,8 @@ impl Session {
         evidence: EpochEvidence,
     ) -> Result<Admission, RefusalError> {
         let members = self.shuffle_members(cascade.entry_committee().members());
-        self.check_health_with(cascade, &members, evidence, OverloadPolicy::RequireVotes).await
+        self.check_health_with(cascade, &members, evidence, OverloadPolicy::RequireVotes, None)
+            .await
     }
 
     /// Checks a cascade whose `members`, asked in the same order, have reported an overload. So f+1
@@ -141,33 +144,43 @@ impl Session {
             return None;
         }
         let (evidence, policy) = (EpochEvidence::Votes, OverloadPolicy::UseStamps);
-        self.check_health_with(cascade, members, evidence, policy).await.ok()
+        self.check_health_with(cascade, members, evidence, policy, None).await.ok()
     }
 
-    /// Like [`Self::check_health`], but asks `members` in their order.
+    /// Like [`Self::check_health`], but asks `members` in their order. The requests' priority rises from that
+    /// of `failure_count` earlier failures. Without a count it is the highest.
     pub async fn check_health_with(
         &self,
         cascade: &CascadeView,
         members: &[MemberIndex],
         evidence: EpochEvidence,
         overload_policy: OverloadPolicy,
+        mut failure_count: Option<usize>,
     ) -> Result<Admission, RefusalError> {
         let _guard = self.tracks_congestion.then(|| self.network.congestion.add_check(cascade.id));
         let now = self.io.get_time();
         let (mut check, mut step) =
             HealthCheck::start(self, cascade, members, evidence, overload_policy, now);
         let has_nonces = check.has_nonces;
-        let draw_query = || {
-            let nonce = has_nonces.then(|| StatusNonce(self.io.lock_rng().random()));
-            (overload_policy != OverloadPolicy::UseStamps).then_some(HealthQuery { nonce })
+        let draw_query = |failure_count: Option<usize>| {
+            let rng = &mut self.io.lock_rng();
+            let nonce = has_nonces.then(|| StatusNonce(rng.random()));
+            let priority = failure_count.map_or(Priority::MAX, |count| Priority::draw(rng, count));
+            (overload_policy != OverloadPolicy::UseStamps)
+                .then_some(HealthQuery { nonce, priority })
         };
         let mut requests = FuturesUnordered::new();
         loop {
             match step {
                 Step::Finish(result) => return result,
-                Step::Ask(members) => requests.extend(members.iter().map(|&member| async move {
-                    (member, self.request_answer(cascade, member, draw_query()).await)
-                })),
+                Step::Ask(members) => {
+                    requests.extend(members.iter().map(|&member| {
+                        let answer =
+                            self.request_answer(cascade, member, draw_query(failure_count));
+                        answer.map(move |answer| (member, answer))
+                    }));
+                    failure_count = failure_count.map(|count| count + 1);
+                }
             }
             step = match self.io.run_until(Some(check.poll_timeout()), requests.next()).await {
                 Some(Some((member, answer))) => {

@@ -222,9 +222,9 @@ impl<T> Driver<T> {
             Operation::Handshake { connection, health_query, responder, .. } => {
                 let nonce = health_query.and_then(|query| query.nonce);
                 let list = match health_query {
-                    Some(_) => {
+                    Some(query) => {
                         let (cascade, member) = connections[&connection];
-                        groups.nth(cascade)?.answer_handshake(member, nonce)?
+                        groups.nth(cascade)?.answer_handshake(member, query)?
                     }
                     None => HealthList::default(),
                 };

@@ -19,12 +19,13 @@ use qmix_protocol::directory::{
 };
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::packet_format::DirectorySummary;
+use qmix_protocol::priority::Priority;
 use qmix_protocol::signed_status::{
     EntryStatus, OpenSetSummary, SignedStatus, StatusNonce, StatusProof, StatusStatement,
 };
 use qmix_protocol::{CascadeId, Epoch, MemberIndex, MemberSet};
 
-use crate::{HealthList, MemberRequest, Packet};
+use crate::{HealthList, HealthQuery, MemberRequest, Packet};
 
 pub const NETWORK: Digest = Digest([7; 32]);
 pub const MAILBOX: &str = "desk";
@@ -74,6 +75,10 @@ pub struct Group {
     /// Members take these behaviors in the order in which they are first asked.
     pub faults: VecDeque<Behavior>,
     pub default_behavior: Behavior,
+    /// Honest members refuse health checks of a lower priority.
+    pub min_priority: Priority,
+    /// These members refuse every health check.
+    pub refusing_members: MemberSet,
     assigned_behaviors: BTreeMap<MemberIndex, Behavior>,
     /// The packets that a batch holds.
     pub included: Vec<Packet>,
@@ -123,6 +128,8 @@ impl Group {
             open_set: None,
             faults: faults.iter().copied().collect(),
             default_behavior: Behavior::Honest,
+            min_priority: Priority::MIN,
+            refusing_members: MemberSet::EMPTY,
             assigned_behaviors: BTreeMap::new(),
             included: Vec::new(),
             signers: signers.collect(),
@@ -145,9 +152,10 @@ impl Group {
     pub fn answer_handshake(
         &mut self,
         member: MemberIndex,
-        nonce: Option<StatusNonce>,
+        HealthQuery { nonce, priority }: HealthQuery,
     ) -> Option<HealthList> {
-        let behavior = self.assign_behavior(member);
+        let is_refused = priority < self.min_priority || self.refusing_members.contains(member);
+        let behavior = if is_refused { Behavior::Overloaded } else { self.assign_behavior(member) };
         let (health, nonce) = match behavior {
             Behavior::Silent => return None,
             Behavior::Overloaded => (Health::Refusing(OVERLOADED), None),

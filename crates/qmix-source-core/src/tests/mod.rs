@@ -3,6 +3,7 @@
 mod driver;
 mod group;
 mod open_set;
+mod priorities;
 mod scheduler;
 mod submission;
 mod tasks;

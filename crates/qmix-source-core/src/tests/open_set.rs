@@ -8,7 +8,7 @@ use super::group::Behavior;
 use crate::source::EntryStorage;
 use crate::{EpochEvidence, RefusalError, VerifiedEpoch};
 
-type ChoiceDriver = Driver<Result<(Arc<VerifiedEpoch>, bool), RefusalError>>;
+pub type ChoiceDriver = Driver<Result<(Arc<VerifiedEpoch>, bool), RefusalError>>;
 
 /// The task returns the keys that it has chosen, and whether a post needs a stamp.
 fn start_choice(driver: &mut ChoiceDriver) {
@@ -20,7 +20,7 @@ fn start_choice(driver: &mut ChoiceDriver) {
 }
 
 /// Returns the cascade's identifier, and the number of connections that the choice has taken.
-fn choose_cascade(driver: &mut ChoiceDriver) -> (u32, usize) {
+pub fn choose_cascade(driver: &mut ChoiceDriver) -> (u32, usize) {
     driver.trace.clear();
     start_choice(driver);
     let cascade = driver.finish_task().unwrap().0.cascade;
@@ -86,8 +86,8 @@ fn overloaded_cascade_is_left_at_once() {
     for _ in 0..20 {
         let start_time = driver.now;
         assert_eq!(choose_cascade(&mut driver).0, 1);
-        // At most a closed cascade, three members of the overloaded one, and the open one.
-        assert!(driver.now.since(start_time).as_millis() <= 300 + 3 * 300 + 302);
+        // At most a closed cascade, one member of the overloaded one, and the open one.
+        assert!(driver.now.since(start_time).as_millis() <= 300 + 300 + 302);
     }
 }
 

@@ -37,6 +37,8 @@ pub(super) struct Load<'a> {
     pub link_delay: Duration,
     /// The packets of all lanes that are in no decided batch.
     pub unbatched_count: u64,
+    /// The packets per second that all lanes take.
+    pub recent_rate: f64,
     /// The packets per second that all lanes may take without the controller.
     pub max_rate: f64,
     /// Packets wait, and the member has reported for the open batch.
@@ -60,6 +62,8 @@ pub(super) struct Controller {
     past_agreement_seconds: [f64; 2],
     /// In packets per second.
     rate_limit: Option<f64>,
+    /// From the receipt of a batch's first packet to the exit's certificate.
+    pub predicted_seconds: f64,
     /// The group that needs most time per packet.
     pub slowest_group: Option<usize>,
 }
@@ -76,6 +80,7 @@ impl Controller {
             agreement_seconds: 0.0,
             past_agreement_seconds: [0.0; 2],
             rate_limit: None,
+            predicted_seconds: 0.0,
             slowest_group: None,
         }
     }
@@ -111,6 +116,10 @@ impl Controller {
             self.next_update_time = self.clock + UPDATE_INTERVAL_SECONDS;
             let prediction = self.pipeline.predict(self.clock, load.groups);
             self.slowest_group = prediction.find_slowest_group();
+            let decision_time = self.clock + self.interval_seconds + self.past_agreement_seconds[1];
+            let packet_count = load.recent_rate * self.interval_seconds + self.cover_count;
+            self.predicted_seconds =
+                prediction.clone().add_batch(0, decision_time, packet_count) - self.clock;
             let rate = self.find_highest_rate(prediction, load);
             // With a trickle of tips, whoever delays the links could leave a source alone in its batch.
             let min_rate = self.cover_count / Parameters::BATCH_INTERVAL.as_secs_f64();

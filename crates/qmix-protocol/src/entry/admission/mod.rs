@@ -6,7 +6,8 @@
 //! - **Unbatched packets.** A lane has at most a few seconds of packets that are in no batch.
 //! - **Controller.** All lanes together are limited to what the cascade will deliver in time.
 //! - **Progress.** No lane grows while a group lacks a quorum, or the entry group decides no batch.
-//! - **Priority.** A packet with more proof of work passes slightly higher limits.
+//! - **Shedding.** Near a limit, or in a slow cascade, a gateway refuses health checks of low priority.
+//! - **Stamps.** A packet with more proof of work passes slightly higher limits.
 //! - **Interval.** Batches wait until cover is a small part of them.
 //!
 //! A gateway may be Byzantine, so every member tracks every lane and applies the same limits.
@@ -17,6 +18,7 @@ mod interval;
 mod pipeline;
 mod progress;
 mod recent_rates;
+mod shedding;
 
 use std::time::Duration;
 
@@ -25,13 +27,16 @@ use self::controller::{Controller, Load};
 use self::interval::BatchInterval;
 use self::progress::Progress;
 use self::recent_rates::RecentRates;
+use self::shedding::Pressure;
 use super::lanes::RateFactors;
 use super::view::View;
 use crate::api::AdmissionLoad;
 use crate::committee::select_honest_lower_bound;
 use crate::context::Context;
+use crate::directory::capacity::MAX_LINK_DELAY;
 use crate::filter::EpochHashes;
 use crate::ids::{BatchNumber, Epoch, MemberIndex, Time};
+use crate::priority::Priority;
 
 /// A lane's recent rate is an exponential average with this time constant.
 const RATE_TIME_CONSTANT: Duration = Duration::from_secs(3);
@@ -73,6 +78,9 @@ pub(super) struct Check {
     get_rate: fn(&Limits) -> f64,
     /// A lane may be this many seconds ahead of its rate.
     burst_seconds: f64,
+    /// This many of those seconds count at the nominal rate, because the sources that post after a cut have
+    /// passed their health checks before it.
+    margin_seconds: f64,
     /// The other limits are multiplied by this factor, and raised by `reserve_factor` times the reserve.
     limit_factor: f64,
     reserve_factor: f64,
@@ -82,12 +90,14 @@ impl Check {
     pub const HEALTH: Self = Self {
         get_rate: |limits| limits.rate,
         burst_seconds: 2.0,
+        margin_seconds: 0.0,
         limit_factor: 0.95,
         reserve_factor: 0.0,
     };
     const PACKET: Self = Self {
         get_rate: |limits| limits.packet_rate,
         burst_seconds: 3.0,
+        margin_seconds: 1.0,
         limit_factor: 1.0,
         reserve_factor: 0.0,
     };
@@ -95,6 +105,7 @@ impl Check {
     const BLOCK: Self = Self {
         get_rate: |limits| limits.block_rate,
         burst_seconds: 5.0,
+        margin_seconds: 3.0,
         limit_factor: 1.05,
         reserve_factor: 0.1,
     };
@@ -106,6 +117,7 @@ impl Check {
         let interpolate = |low: f64, high: f64| low + (high - low) * fraction;
         Self {
             burst_seconds: interpolate(Self::PACKET.burst_seconds, Self::BLOCK.burst_seconds),
+            margin_seconds: interpolate(Self::PACKET.margin_seconds, Self::BLOCK.margin_seconds),
             limit_factor: interpolate(Self::PACKET.limit_factor, Self::BLOCK.limit_factor),
             ..Self::PACKET
         }
@@ -139,7 +151,7 @@ impl LaneUsage {
     /// sees the packets of a long time at once, so these overfill the bucket by at most a second.
     fn raise_unbatched_count(&mut self, unbatched_count: u64, limits: &Limits) {
         let max_burst_count = limits
-            .count_packets_in(Check::BLOCK.burst_seconds + 1.0, Check::BLOCK)
+            .count_packets_in(Check::BLOCK.burst_seconds + 1.0, limits.block_rate, Check::BLOCK)
             .max(self.burst_count);
         self.add_packets(unbatched_count.saturating_sub(self.unbatched_count));
         self.burst_count = self.burst_count.min(max_burst_count);
@@ -149,6 +161,8 @@ impl LaneUsage {
 /// The limits of one lane. All lanes have the same.
 #[derive(Debug, Default)]
 struct Limits {
+    /// The packets per second without the controller.
+    nominal_rate: f64,
     /// The packets per second of the member's own lane, and the highest recent value of that.
     rate: f64,
     packet_rate: f64,
@@ -163,8 +177,15 @@ struct Limits {
 }
 
 impl Limits {
-    fn count_packets_in(&self, seconds: f64, check: Check) -> f64 {
-        (check.get_rate)(self).max(self.reserve * MIN_BURST_FRACTION) * seconds
+    fn count_packets_in(&self, seconds: f64, rate: f64, check: Check) -> f64 {
+        let rate = rate.max(self.reserve * MIN_BURST_FRACTION);
+        rate * seconds + (self.nominal_rate - rate).max(0.0) * check.margin_seconds
+    }
+
+    /// Returns the level of a full bucket for health checks, for the member's own lane and for the others.
+    fn list_bucket_sizes(&self) -> [f64; 2] {
+        [self.rate, self.block_rate]
+            .map(|rate| self.count_packets_in(Check::HEALTH.burst_seconds, rate, Check::HEALTH))
     }
 
     fn is_below(&self, count: u64, limit: f64, check: Check) -> bool {
@@ -180,9 +201,9 @@ pub(super) struct Admission {
     own_lane: MemberIndex,
     controller: Controller,
     alarm: Alarm,
-    /// The rate of a lane without the controller, and with this member's own controller.
-    nominal_rate: f64,
+    /// The rate of a lane with this member's own controller.
     pub proposed_rate: f64,
+    pub min_priority: Priority,
     packet_rates: RecentRates,
     block_rates: RecentRates,
     /// The sources per second that the gateway has refused because of an overload.
@@ -211,8 +232,10 @@ impl Admission {
                 parameters.get_batch_wait(),
             ),
             alarm: Alarm::default(),
-            nominal_rate: 0.0,
-            proposed_rate: 0.0,
+            // The first heartbeat has this value, and 0 would close the cascade for a moment.
+            proposed_rate: (context.config)
+                .compute_lane_rate_at_delay(&context.config.directory, MAX_LINK_DELAY),
+            min_priority: Priority::MIN,
             packet_rates: RecentRates::default(),
             block_rates: RecentRates::default(),
             refusal_rate: 0.0,
@@ -283,6 +306,7 @@ impl Admission {
         );
         self.update_rate_limits(context, view);
         self.update_count_limits(context);
+        self.update_min_priority(context, view);
         let restriction = self.is_restricted(context).then(|| Restriction {
             is_refusing_all: self.is_closed(),
             slowest_group: self.controller.slowest_group,
@@ -323,13 +347,15 @@ impl Admission {
         is_awaiting_decision: bool,
     ) {
         let (config, is_restricted) = (&context.config, self.is_restricted(context));
-        self.nominal_rate = config.compute_lane_rate_at_delay(&config.directory, view.link_delay);
+        self.limits.nominal_rate =
+            config.compute_lane_rate_at_delay(&config.directory, view.link_delay);
         let load = Load {
             groups: &view.groups,
             link_delay: view.link_delay,
             fault_count: context.committee().fault_count(),
             unbatched_count: self.lanes.iter().map(|usage| usage.unbatched_count).sum(),
-            max_rate: self.nominal_rate * self.lanes.len() as f64,
+            recent_rate: self.lanes.iter().map(|usage| usage.recent_rate).sum(),
+            max_rate: self.limits.nominal_rate * self.lanes.len() as f64,
             is_awaiting_decision,
             is_restricted,
         };
@@ -341,7 +367,8 @@ impl Admission {
         let share = total_rate.map(|total| {
             compute_fair_share(total, context.committee().fault_count(), recent_rates)
         });
-        self.proposed_rate = share.map_or(self.nominal_rate, |share| share.min(self.nominal_rate));
+        self.proposed_rate =
+            share.map_or(self.limits.nominal_rate, |share| share.min(self.limits.nominal_rate));
     }
 
     /// Cheaters can tell each member something else, so the members' proposals differ. A gateway takes
@@ -350,8 +377,7 @@ impl Admission {
         let (now, own_rate) = (context.now, self.proposed_rate);
         let max_rate = context.config.compute_lane_rate(&context.config.directory);
         let (low_rate, high_rate) = view.lane_rate_bounds.unwrap_or((own_rate, own_rate));
-        let checks = [Check::PACKET, Check::BLOCK];
-        let previous_counts = checks.map(|check| self.limits.count_packets_in(1.0, check));
+        let previous_sizes = self.limits.list_bucket_sizes();
         self.limits.rate = own_rate.min(low_rate);
         self.limits.packet_rate = self
             .packet_rates
@@ -368,11 +394,24 @@ impl Admission {
         self.limits.block_rate *= self.rate_factors.others;
         // A bucket that was filled at a high rate would close the lane for long at a low one. In the other
         // direction, the gateway would add a burst to each rise.
+        let sizes = self.limits.list_bucket_sizes();
         for (lane, usage) in self.lanes.iter_mut().enumerate() {
             let index = usize::from(lane != self.own_lane.index());
-            let count = self.limits.count_packets_in(1.0, checks[index]);
-            usage.burst_count *= (count / previous_counts[index]).min([f64::MAX, 1.0][index]);
+            let ratio = (sizes[index] / previous_sizes[index]).min([f64::MAX, 1.0][index]);
+            usage.burst_count += usage.burst_count.min(previous_sizes[index]) * (ratio - 1.0);
         }
+    }
+
+    fn update_min_priority(&mut self, context: &Context, view: &View) {
+        let limits = &self.limits;
+        let pressure = Pressure {
+            burst_seconds: self.lanes[self.own_lane.index()].burst_count
+                / limits.count_packets_in(1.0, limits.rate, Check::HEALTH),
+            predicted_seconds: self.controller.predicted_seconds,
+            peeling_utilization: view.peeling_utilization,
+            load_fraction: self.compute_honest_lane_load(context) / limits.nominal_rate,
+        };
+        self.min_priority = pressure.compute_min_priority();
     }
 
     /// Returns whether the controller has lowered the rate, and the honest lanes' load has reached it.
@@ -393,7 +432,7 @@ impl Admission {
         let max_load = self.compute_honest_lane_load(context);
         let lane_loads = self.lanes.iter().map(|usage| usage.recent_rate.min(max_load));
         AdmissionLoad {
-            nominal_rate: (self.nominal_rate * quorum_size).round() as u32,
+            nominal_rate: (self.limits.nominal_rate * quorum_size).round() as u32,
             admitted_rate: (self.limits.rate * quorum_size).round() as u32,
             accepted_rate: lane_loads.sum::<f64>().round() as u32,
             refused_rate: (self.refusal_rate * self.lanes.len() as f64).round() as u32,
@@ -426,9 +465,10 @@ impl Admission {
     fn is_within_limits(&self, lane: MemberIndex, packet_count: u64, check: Check) -> bool {
         let usage = &self.lanes[lane.index()];
         let max_unbatched_count = (self.limits)
-            .count_packets_in(self.limits.unbatched_seconds, check)
+            .count_packets_in(self.limits.unbatched_seconds, (check.get_rate)(&self.limits), check)
             .min(self.limits.unbatched_count);
-        usage.burst_count < self.limits.count_packets_in(check.burst_seconds, check)
+        let rate = if lane == self.own_lane { self.limits.rate } else { self.limits.block_rate };
+        usage.burst_count < self.limits.count_packets_in(check.burst_seconds, rate, check)
             && self.limits.is_below(usage.unbatched_count, max_unbatched_count, check)
             && self.limits.is_below(self.count_backlog(lane.index()), self.limits.backlog, check)
             && usage.unbatched_count + packet_count <= self.max_lane_backlog
@@ -467,11 +507,11 @@ impl Admission {
 
     /// The members' nominal rates differ for a moment after a change, which does not count.
     fn is_rate_lowered(&self) -> bool {
-        self.proposed_rate < self.nominal_rate || self.is_closed()
+        self.proposed_rate < self.limits.nominal_rate || self.is_closed()
     }
 
     fn is_closed(&self) -> bool {
-        self.limits.rate == 0.0 && self.nominal_rate > 0.0
+        self.limits.rate == 0.0 && self.limits.nominal_rate > 0.0
     }
 
     /// Returns whether the member should start a batch even if it has only cover. `is_requested` says

@@ -156,6 +156,7 @@ macro_rules! build_view {
             delivered_batch: $group.retired_batch,
             groups: Vec::new(),
             link_delay: Default::default(),
+            peeling_utilization: 0.0,
             lane_rate_bounds: None,
             undecided_batch_count: $group.undecided_batch_count,
             is_batch_requested: $group.is_batch_requested,
