@@ -40,6 +40,9 @@ const FAULTY_MEMBERS: [usize; 2] = [2, 3];
 const FIRST_FAULTY_INDEX: usize = 7;
 /// From this batch on, the mixing of the next batches always has data for the uplinks.
 const FIRST_BUSY_INDEX: usize = 11;
+/// An honest member that gets every output late once [`FAULTY_MEMBERS`] corrupt their replies.
+const LAGGING_MEMBER: usize = 0;
+const LAG_DURATION: Duration = Duration::from_secs(12);
 /// The members that do not hold the last layer, and the time by which their output is late.
 const LATE_MEMBERS: [usize; 2] = [0, 1];
 const OUTPUT_DELAY: Duration = Duration::from_millis(400);
@@ -84,7 +87,7 @@ fn measure_cpu_seconds() -> [f64; 2] {
 }
 
 /// Without `is_coded`, the certificates understate the batches, so that no reader requests shards.
-async fn measure_downloads(is_coded: bool) {
+async fn measure_downloads(is_coded: bool, behavior: Behavior) {
     let mut builder = Builder::new_multi_thread();
     let runtime = builder.worker_threads(3).thread_name("exit").enable_all().build().unwrap();
     let batch_queue = Arc::new(BatchQueue::default());
@@ -131,15 +134,28 @@ async fn measure_downloads(is_coded: bool) {
     for (index, (output, certificate)) in batches.iter().enumerate() {
         let publication_time = tokio::time::Instant::now() + BATCH_INTERVAL - OUTPUT_DELAY;
         for member in FAULTY_MEMBERS.into_iter().filter(|_| index == FIRST_FAULTY_INDEX) {
-            stores.remove(&member);
-            group.set_behavior(member, Behavior::Stall);
+            if behavior == Behavior::Stall {
+                stores.remove(&member);
+            }
+            group.set_behavior(member, behavior);
         }
         let batch = certificate.statement.position.number;
+        if behavior == Behavior::Corrupt && index >= FIRST_FAULTY_INDEX {
+            stores.remove(&LAGGING_MEMBER);
+            let (store, (output, certificate)) =
+                (group.get_store(LAGGING_MEMBER), batches[index].clone());
+            tokio::spawn(async move {
+                sleep_until(publication_time + LAG_DURATION).await;
+                block_in_place(|| store.store_output(batch, &output)).unwrap();
+                store.publish_output(&certificate).unwrap();
+            });
+        }
         block_in_place(|| {
             stores.values().for_each(|store| store.store_output(batch, output).unwrap())
         });
         sleep_until(publication_time).await;
-        batch_queue.is_busy.store(index >= FIRST_BUSY_INDEX, Relaxed);
+        let is_busy = behavior == Behavior::Stall && index >= FIRST_BUSY_INDEX;
+        batch_queue.is_busy.store(is_busy, Relaxed);
         publication_times.push(Instant::now());
         for is_late in [false, true] {
             sleep(OUTPUT_DELAY * is_late.into()).await;
@@ -161,6 +177,9 @@ async fn measure_downloads(is_coded: bool) {
         durations.sort();
         let seconds = [durations[durations.len() / 2], busiest, durations[durations.len() - 1]];
         let fault = match index {
+            FIRST_FAULTY_INDEX.. if behavior == Behavior::Corrupt => {
+                ", two members corrupt their replies, and one lags"
+            }
             FIRST_BUSY_INDEX.. => ", two members withhold, and the uplinks are busy",
             FIRST_FAULTY_INDEX.. => ", two members withhold",
             _ => "",
@@ -181,12 +200,24 @@ async fn measure_downloads(is_coded: bool) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 3)]
 #[ignore = "a measurement that writes 2 GB, and runs under tests/delayed_links.py"]
-async fn time_downloads_of_pages() {
-    measure_downloads(false).await;
+async fn time_downloads_of_pages_with_stalling_members() {
+    measure_downloads(false, Behavior::Stall).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 3)]
 #[ignore = "a measurement that writes 2 GB, and runs under tests/delayed_links.py"]
-async fn time_downloads_of_shards() {
-    measure_downloads(true).await;
+async fn time_downloads_of_pages_with_corrupt_members() {
+    measure_downloads(false, Behavior::Corrupt).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+#[ignore = "a measurement that writes 2 GB, and runs under tests/delayed_links.py"]
+async fn time_downloads_of_shards_with_stalling_members() {
+    measure_downloads(true, Behavior::Stall).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+#[ignore = "a measurement that writes 2 GB, and runs under tests/delayed_links.py"]
+async fn time_downloads_of_shards_with_corrupt_members() {
+    measure_downloads(true, Behavior::Corrupt).await;
 }

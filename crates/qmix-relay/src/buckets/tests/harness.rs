@@ -86,6 +86,8 @@ pub enum Behavior {
     Truncate,
     DropAcknowledgements,
     WithholdShards,
+    /// Takes turns in altering, withholding and denying pages and shards, and denies every certificate.
+    Corrupt,
     Delay(Duration),
     /// Delays a page by the whole time, also after a long poll, and any other reply by up to 600 ms.
     DelayReply(Duration),
@@ -181,6 +183,23 @@ async fn build_response(
     if let Behavior::DelayReply(delay) = behavior {
         let has_page = reply.len() > BUCKET_ENTRY_BYTES;
         sleep(if has_page { delay } else { delay.min(Duration::from_millis(600)) }).await;
+    }
+    if behavior == Behavior::Corrupt {
+        let has_entries = reply.len() > 600;
+        match (operation.as_str(), rand::random_range(0..40)) {
+            ("certificate", _) => return Ok(encode(&None::<BatchCertificate>)),
+            ("shard", ..8) | ("read", ..5) if has_entries => std::future::pending().await,
+            ("read", ..10) if has_entries => {
+                return Ok(encode(&ReadReply::DeletedThrough(BatchNumber(u64::MAX))));
+            }
+            ("shard", ..16) if has_entries => reply.truncate(1),
+            ("shard", ..24) => {}
+            ("shard" | "read", _) if has_entries => {
+                let index = reply.len() - 100;
+                reply[index] ^= 1;
+            }
+            _ => {}
+        }
     }
     if let Some(rewrite) = &*member.rewriter.lock().unwrap() {
         reply = rewrite(&operation, &body, reply);
