@@ -202,7 +202,8 @@ impl OpenSetWatch {
                 join(self.query_open_set(group, member, wait_ms), sleep(MIN_POLL_INTERVAL)).await;
             }
         };
-        join_all(choose_members(group).map(poll_member)).await;
+        let members = &group.member_order[..=group.committee.fault_count()];
+        join_all(members.iter().copied().map(poll_member)).await;
     }
 
     async fn query_open_set(

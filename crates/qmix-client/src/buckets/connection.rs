@@ -9,16 +9,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::Full;
-use hyper::Request;
+use hyper::body::Incoming;
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper::rt::Executor;
+use hyper::{Request, Response};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use qmix_protocol::directory::RelayDescriptor;
 use qmix_protocol::mailbox::MAX_REPLY_BYTES;
 use tokio::sync::watch;
 use tokio_util::io::InspectReader;
 
-use crate::connection::{ConnectOptions, ConnectionError, connect_tls, read_response};
+use crate::connection::{ConnectOptions, ConnectionError, connect_tls};
 
 /// Exceeds TCP's window, so that HTTP/2 adds no limit of its own.
 const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
@@ -81,9 +82,13 @@ impl MultiplexedConnection {
         Ok(Self { sender, _task_guard })
     }
 
-    pub async fn post(&self, path: &str, body: Bytes) -> Result<Bytes, ConnectionError> {
+    pub async fn post(
+        &self,
+        path: &str,
+        body: Bytes,
+    ) -> Result<Response<Incoming>, ConnectionError> {
         let request = Request::post(format!("https://qmix{path}")).body(Full::new(body));
         let request = request.map_err(|error| ConnectionError::Http(error.into()))?;
-        read_response(self.sender.clone().send_request(request).await?, MAX_REPLY_BYTES).await
+        Ok(self.sender.clone().send_request(request).await?)
     }
 }

@@ -59,7 +59,7 @@ pub(super) struct Fetcher {
     pub bucket: BucketIndex,
     /// The number of members that must have deleted a batch before it is skipped.
     deletion_quorum: usize,
-    requests: Requests,
+    pub requests: Requests,
 }
 
 impl Fetcher {

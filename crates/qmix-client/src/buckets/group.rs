@@ -1,23 +1,27 @@
 //! The connections to one exit group, and its latest certified batch.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures_util::TryFutureExt;
+use hyper::Response;
+use hyper::body::Incoming;
 use qmix_protocol::committee::Committee;
 use qmix_protocol::context::encode;
 use qmix_protocol::directory::RelayDescriptor;
+use qmix_protocol::mailbox::MAX_REPLY_BYTES;
 use qmix_protocol::{BatchNumber, MemberIndex};
+use rand::seq::SliceRandom;
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep_until};
 
 use super::backoff::Backoff;
 use super::connection::MultiplexedConnection;
 use super::latencies::MIN_HEDGE_DELAY;
-use crate::connection::{ConnectionError, decode_body};
+use crate::connection::{ConnectionError, decode_body, read_response};
 
 /// One attempt to connect, whose result all concurrent requests share.
 type SharedConnection = Arc<OnceCell<Result<MultiplexedConnection, Arc<ConnectionError>>>>;
@@ -39,6 +43,9 @@ pub struct ExitGroup {
     pub committee: Arc<Committee>,
     endpoints: Vec<Mutex<Endpoint>>,
     proxy: Option<String>,
+    /// A random order. The first reader starts with it, so that other long polls share its connections.
+    pub member_order: Vec<MemberIndex>,
+    has_reader: AtomicBool,
     /// With the time at which this process learned of it.
     latest_batch: watch::Sender<(BatchNumber, Instant)>,
     is_dormant: watch::Sender<bool>,
@@ -63,7 +70,19 @@ impl ExitGroup {
         };
         let endpoints = relays.iter().map(build_endpoint).collect();
         let latest_batch = watch::Sender::new((BatchNumber(0), Instant::now()));
-        Self { committee, endpoints, proxy, latest_batch, is_dormant: watch::Sender::new(false) }
+        let mut member_order = Vec::from_iter(committee.members().iter());
+        member_order.shuffle(&mut rand::rng());
+        let (has_reader, is_dormant) = (AtomicBool::new(false), watch::Sender::new(false));
+        Self { committee, endpoints, proxy, member_order, has_reader, latest_batch, is_dormant }
+    }
+
+    /// Returns the members in a random order for a new reader.
+    pub(super) fn draw_member_order(&self) -> Vec<MemberIndex> {
+        let mut order = self.member_order.clone();
+        if self.has_reader.swap(true, Ordering::Relaxed) {
+            order.shuffle(&mut rand::rng());
+        }
+        order
     }
 
     /// Applies the addresses of a newer directory.
@@ -165,26 +184,29 @@ impl ExitGroup {
         route: &str,
         request: &impl BorshSerialize,
     ) -> Result<T, ConnectionError> {
+        let read_body = |response| read_response(response, MAX_REPLY_BYTES);
+        decode_body(&self.send_request(member, route, request, read_body).await?)
+    }
+
+    /// Like [`Self::post`], but `read` makes the result from the response.
+    pub(super) async fn send_request<T, F: Future<Output = Result<T, ConnectionError>>>(
+        &self,
+        member: MemberIndex,
+        route: &str,
+        request: &impl BorshSerialize,
+        read: impl Fn(Response<Incoming>) -> F,
+    ) -> Result<T, ConnectionError> {
         let path = format!("/v1/cascades/{}/buckets/{route}", self.committee.cascade);
         let body = Bytes::from(encode(request));
         self.lock_endpoint(member).first_request_time.get_or_insert_with(Instant::now);
         let shared = self.lock_endpoint(member).connection.clone();
         if let Some(Ok(connection)) = shared.get() {
-            match connection.post(&path, body.clone()).await {
+            match connection.post(&path, body.clone()).and_then(&read).await {
                 // A member that is closing an idle connection refuses new requests on it.
                 Err(ConnectionError::Http(_)) => self.discard_connection(member, &shared, None),
-                result => return self.decode_response(member, result),
+                result => return self.record_response(member, result),
             }
         }
-        self.post_on_new_connection(member, &path, body).await
-    }
-
-    async fn post_on_new_connection<T: BorshDeserialize>(
-        &self,
-        member: MemberIndex,
-        path: &str,
-        body: Bytes,
-    ) -> Result<T, ConnectionError> {
         let wrap_error = |error: Arc<ConnectionError>| ConnectionError::Http(error.into());
         let (shared, relay, received_bytes) = {
             let endpoint = self.lock_endpoint(member);
@@ -194,9 +216,9 @@ impl ExitGroup {
         let proxy = self.proxy.as_deref();
         let open = || MultiplexedConnection::open(&relay, proxy, received_bytes).map_err(Arc::new);
         let error = match shared.get_or_init(open).await {
-            Ok(connection) => match connection.post(path, body).await {
+            Ok(connection) => match connection.post(&path, body).and_then(&read).await {
                 Err(error @ ConnectionError::Http(_)) => Arc::new(error),
-                result => return self.decode_response(member, result),
+                result => return self.record_response(member, result),
             },
             Err(error) => error.clone(),
         };
@@ -205,13 +227,9 @@ impl ExitGroup {
     }
 
     /// Any response, even with an error status, shows that `member` can be reached.
-    fn decode_response<T: BorshDeserialize>(
-        &self,
-        member: MemberIndex,
-        response: Result<Bytes, ConnectionError>,
-    ) -> Result<T, ConnectionError> {
+    fn record_response<T>(&self, member: MemberIndex, response: T) -> T {
         self.lock_endpoint(member).backoff = Backoff::default();
-        decode_body(&response?)
+        response
     }
 
     /// `error` delays the next connection. Concurrent requests that share `failed` count once.

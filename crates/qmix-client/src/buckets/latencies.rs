@@ -72,16 +72,19 @@ impl Latencies {
         self.members.entry(member).or_default().failure_time = Some(Instant::now());
     }
 
-    /// Returns the time after which other members are asked too. It grows when f+1 members were slow
-    /// recently, or when most are slow now, so a busy group or a slow local link causes no further
-    /// requests. Neither lets f members raise it above twice the latency of an honest one.
+    /// Returns the time after which other members are asked too. It grows when f+1 members and most of
+    /// the measured ones were slow recently, or when most are slow now, so a busy group or a slow local
+    /// link causes no further requests. f members that withhold cannot raise it, and once the others
+    /// are measured, they cannot raise it together with one that lags.
     pub fn get_hedge_delay(&self) -> Duration {
         let find_latency = |get_latency: fn(&Measurements) -> Duration, higher_count| {
             let mut latencies: Vec<_> = self.members.values().map(get_latency).collect();
             latencies.sort();
             latencies.into_iter().rev().nth(higher_count).unwrap_or_default()
         };
-        let recent = find_latency(Measurements::get_recent_latency, self.fault_count);
+        let measured = self.members.values().filter(|item| !item.get_recent_latency().is_zero());
+        let higher_count = self.fault_count.max(measured.count().div_ceil(2));
+        let recent = find_latency(Measurements::get_recent_latency, higher_count);
         let current = find_latency(Measurements::get_latency, self.members.len() / 2);
         MIN_HEDGE_DELAY.max(recent.max(current) * 2)
     }
@@ -93,5 +96,28 @@ impl Latencies {
             !measurements.has_failed_recently() && measurements.get_latency() < hedge_delay
         });
         responsive.map(|(&member, _)| member).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A cancelled request counts with its age, so the delay would otherwise double with each batch.
+    #[tokio::test(start_paused = true)]
+    async fn three_late_members_raise_the_hedge_delay_only_while_few_others_are_measured() {
+        let mut latencies = Latencies::new(MemberSet::all(7), 2);
+        let mut measure_member = async |member, latency| {
+            let start_time = Instant::now();
+            tokio::time::advance(latency).await;
+            latencies.record_request_end(MemberIndex(member), start_time, true);
+            latencies.get_hedge_delay()
+        };
+        let late_latency = 4 * MIN_HEDGE_DELAY;
+        for (member, expected) in (0..).zip([MIN_HEDGE_DELAY, MIN_HEDGE_DELAY, 2 * late_latency]) {
+            assert_eq!(measure_member(member, late_latency).await, expected);
+        }
+        measure_member(3, MIN_HEDGE_DELAY / 4).await;
+        assert_eq!(measure_member(4, MIN_HEDGE_DELAY / 4).await, MIN_HEDGE_DELAY);
     }
 }

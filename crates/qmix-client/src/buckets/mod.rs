@@ -1,8 +1,9 @@
 //! Verified downloads from an exit group, for newsrooms and for bucket stores that refill.
 
 mod backoff;
-mod coded;
 mod connection;
+mod feed;
+mod feeds;
 mod fetcher;
 mod first_pages;
 mod group;
@@ -12,7 +13,7 @@ mod queries;
 mod reader;
 mod requests;
 
-pub use coded::SHARD_TIMEOUT;
+pub use feeds::{FEED_TIMEOUT, MIN_FEED_TIMEOUT_COUNT};
 pub use group::ExitGroup;
 pub use latencies::MIN_HEDGE_DELAY;
 pub use reader::{BucketChunk, BucketReader, PolledMembers};

@@ -3,7 +3,7 @@
 //! The first page of a batch tells how many more there are. Those are fetched in parallel from all
 //! members, while the request for the next first page is under way. A reader that is current also
 //! requests the pages of the next batch in advance, which saves a round trip. While batches are large, a
-//! mailbox's reader that is current uses [`CodedReader`] instead.
+//! mailbox's reader that is current uses [`FeedReader`] instead.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -22,7 +22,7 @@ use tokio::task::{JoinSet, unconstrained};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::ExitGroup;
-use super::coded::CodedReader;
+use super::feeds::FeedReader;
 use super::fetcher::{Fetcher, ReadOutcome, Route, TARGET_LATENCY};
 use super::first_pages::FirstPages;
 use super::requests::Request;
@@ -33,7 +33,7 @@ const PAGE_BYTES: usize = PAGE_ENTRY_COUNT * BUCKET_ENTRY_BYTES;
 /// A chunk takes no further page once its entries have this size.
 const CHUNK_BYTES: usize = 8 << 20;
 /// The next batch may be this many times as large as the last one, and need no further round trip.
-pub(super) const PREFETCH_FACTOR: usize = 4;
+const PREFETCH_FACTOR: usize = 4;
 const INITIAL_CONCURRENCY: usize = 48;
 const CONCURRENCY_RANGE: RangeInclusive<usize> = 2..=160;
 /// Without 2f+1 answers in this time, a reader downloads the batches that predate its mailbox. Without
@@ -134,7 +134,7 @@ impl BucketReader {
         let fetcher = Arc::new(fetcher);
         let scheduler = Scheduler {
             first_pages: FirstPages::new(fetcher.clone(), batches, buffer_bytes),
-            coded: added_version.map(|_| CodedReader::new(fetcher.group.clone(), fetcher.bucket)),
+            feeds: added_version.map(|_| FeedReader::new(fetcher.clone())),
             fetcher: fetcher.clone(),
             added_version,
             slots,
@@ -196,7 +196,7 @@ struct Scheduler {
     fetcher: Arc<Fetcher>,
     first_pages: FirstPages,
     /// `None` for a store that refills, which may not ask every member.
-    coded: Option<CodedReader>,
+    feeds: Option<FeedReader>,
     /// That of the mailbox, until a page proves that the mailbox has opened.
     added_version: Option<u64>,
     slots: mpsc::UnboundedSender<Slot>,
@@ -215,7 +215,7 @@ impl Scheduler {
             if !self.first_pages.is_finished() {
                 group.wait_for_demand(first_batch, true).await;
             }
-            if self.read_coded_batch(first_batch).await {
+            if self.read_batch_from_feeds(first_batch).await {
                 continue;
             }
             // Members may be unable to answer for old batches, which a new mailbox does not need.
@@ -253,12 +253,13 @@ impl Scheduler {
     }
 
     /// Returns false if the first page of `batch` must be read from single members.
-    async fn read_coded_batch(&mut self, batch: BatchNumber) -> bool {
-        let (mut page_index, mut page_count) = (0, 1);
+    async fn read_batch_from_feeds(&mut self, batch: BatchNumber) -> bool {
+        let (mut part_index, mut page_index, mut page_count) = (0, 0, 1);
         while page_index < page_count
-            && let Some(coded) = &mut self.coded
-            && let Some(pages) = coded.read_part(batch, page_index, page_count).await
+            && let Some(feeds) = &mut self.feeds
+            && let Some(pages) = feeds.read_part((batch, part_index)).await
         {
+            part_index += 1;
             for page in pages {
                 (page_index, page_count) = (page_index + 1, page.page_count());
                 self.send_page(page).await;
@@ -274,7 +275,7 @@ impl Scheduler {
         true
     }
 
-    async fn send_page(&self, page: VerifiedPage) {
+    async fn send_page(&mut self, page: VerifiedPage) {
         let slot = self.reserve_slot(page.page().entries.len()).await;
         drop(slot.send(BucketEvent::Page(page.into())));
     }
@@ -292,7 +293,7 @@ impl Scheduler {
             }
             let page_count = page.page_count();
             batch_bytes = page_count as usize * page.page().entries.len();
-            self.coded.iter_mut().for_each(|coded| coded.record_page(&page));
+            self.feeds.iter_mut().for_each(|feeds| feeds.record_batch(&page));
             self.send_page(page).await;
             for page_index in 1..page_count {
                 self.start_page_task(batch, page_index).await;
@@ -307,7 +308,7 @@ impl Scheduler {
                 self.skip_unopened_batches(batch).await;
             }
         } else if !self.first_pages.is_finished()
-            && !self.coded.as_ref().is_some_and(|coded| coded.is_coded(next_batch))
+            && !self.feeds.as_ref().is_some_and(|feeds| feeds.is_active(next_batch))
         {
             let limit =
                 self.concurrency.get_limit().min(self.buffer.available_permits() / PAGE_BYTES);
@@ -334,7 +335,7 @@ impl Scheduler {
         drop(self.reserve_slot(0).await.send(BucketEvent::BeforeOpening(last_batch)));
     }
 
-    async fn reserve_slot(&self, entry_bytes: usize) -> oneshot::Sender<BucketEvent> {
+    async fn reserve_slot(&mut self, entry_bytes: usize) -> oneshot::Sender<BucketEvent> {
         let byte_count = (entry_bytes + PAGE_OVERHEAD_BYTES) as u32;
         let permit = self.buffer.clone().acquire_many_owned(byte_count).await;
         let (sender, receiver) = oneshot::channel();

@@ -6,7 +6,6 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use qmix_protocol::mailbox::{MAX_WAIT_MS, ReadQuery, ReadReply};
 use qmix_protocol::{BatchNumber, MemberIndex, MemberSet};
-use rand::seq::SliceRandom;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until};
@@ -84,8 +83,8 @@ impl Requests {
     /// The order is random and changes only when a member fails or is late. That spreads the readers
     /// evenly over the members, whatever their distances.
     pub fn new(group: Arc<ExitGroup>, members: MemberSet) -> Self {
-        let mut order: Vec<_> = members.iter().collect();
-        order.shuffle(&mut rand::rng());
+        let mut order = group.draw_member_order();
+        order.retain(|&member| members.contains(member));
         Self {
             latencies: Arc::new(Latencies::new(members, group.committee.fault_count()).into()),
             request_tokens: group.committee.members().iter().map(|_| Arc::new(())).collect(),

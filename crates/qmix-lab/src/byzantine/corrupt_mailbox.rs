@@ -2,17 +2,20 @@
 
 use std::sync::Arc;
 
-use axum::body::{Body, to_bytes};
+use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use futures_util::{FutureExt, TryStreamExt};
+use qmix_client::buckets::FEED_TIMEOUT;
 use qmix_crypto::BUCKET_ENTRY_BYTES;
 use qmix_protocol::BatchNumber;
 use qmix_protocol::certificate::BatchCertificate;
 use qmix_protocol::context::encode;
 use qmix_protocol::mailbox::{Page, PartShard, ReadReply};
 use qmix_protocol::replies::{ReplyFile, ReplyHeader, ReplyStatus, TableStatus};
+use tokio::time::sleep;
 
 use super::Controller;
 use super::forgery::alter_bytes;
@@ -25,6 +28,11 @@ pub(super) async fn corrupt_reply(
 ) -> Response {
     let path = request.uri().path().to_owned();
     let response = next.run(request).await;
+    // A feed may have been opened before the fault starts.
+    if path.ends_with("/buckets/feed") && response.status().is_success() {
+        let corrupt = move |frame| corrupt_frame(controller.clone(), frame).map(Ok);
+        return response.map(|body| Body::from_stream(body.into_data_stream().and_then(corrupt)));
+    }
     if controller.get_plan(FaultKind::CorruptMailbox).is_none() || !response.status().is_success() {
         return response;
     }
@@ -34,8 +42,7 @@ pub(super) async fn corrupt_reply(
     }
     let Some((
         _,
-        operation @ ("read" | "shard" | "reply-status" | "reply-files" | "reply-table"
-        | "reply-query"),
+        operation @ ("read" | "reply-status" | "reply-files" | "reply-table" | "reply-query"),
     )) = path.split_once("/buckets/")
     else {
         return response;
@@ -43,15 +50,6 @@ pub(super) async fn corrupt_reply(
     let Ok(body) = to_bytes(response.into_body(), usize::MAX).await else {
         return StatusCode::INTERNAL_SERVER_ERROR.into_response();
     };
-    if operation == "shard" {
-        let reply: Option<PartShard> = borsh::from_slice(&body).expect("this relay encoded it");
-        let corrupt =
-            |shard| corrupt_shard(shard, controller.count_action(FaultKind::CorruptMailbox));
-        return match reply.map(corrupt) {
-            Some(None) => std::future::pending().await,
-            reply => encode(&reply.flatten()).into_response(),
-        };
-    }
     if operation == "reply-status" {
         let status = borsh::from_slice(&body).expect("this relay encoded it");
         let action_index = controller.count_action(FaultKind::CorruptMailbox);
@@ -122,16 +120,24 @@ fn corrupt_reply_file(file: &mut ReplyFile, action_index: u64) {
     }
 }
 
-/// `None` means that the request is never answered.
-fn corrupt_shard(mut reply: PartShard, action_index: u64) -> Option<PartShard> {
-    match action_index % 5 {
-        0 => reply.shard = alter_bytes(&reply.shard, 0),
-        1 => reply.shard.truncate(1),
-        2 => reply.summary.length = u32::MAX,
-        3 => reply.certificate.statement.bucket_root = None,
-        _ => return None,
+/// Alters, repeats, delays or withholds the shard in `frame`.
+async fn corrupt_frame(controller: Arc<Controller>, frame: Bytes) -> Bytes {
+    if controller.get_plan(FaultKind::CorruptMailbox).is_none() {
+        return frame;
     }
-    Some(reply)
+    let (_, mut item): (u32, PartShard) = borsh::from_slice(&frame).expect("this relay encoded it");
+    match controller.count_action(FaultKind::CorruptMailbox) % 8 {
+        0 => item.shard = alter_bytes(&item.shard, 0),
+        1 => item.shard.truncate(1),
+        2 => item.summary.length = u32::MAX,
+        3 => item.certificate.statement.bucket_root = None,
+        4 => item.part_index += 1,
+        5 => return frame.repeat(2).into(),
+        // A reader keeps following a member that is no later than this.
+        6 => sleep(FEED_TIMEOUT).await,
+        _ => std::future::pending().await,
+    }
+    item.encode_frame()
 }
 
 /// `pages` must not be empty. `None` means that the request is never answered.

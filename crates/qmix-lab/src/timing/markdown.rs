@@ -9,7 +9,7 @@ use crate::report::Percentiles;
 
 const MAX_PRINTED_CLIENT_LIMIT_COUNT: usize = 5;
 
-fn write_header(formatter: &mut Formatter<'_>, columns: &[&str]) -> fmt::Result {
+pub(super) fn write_header(formatter: &mut Formatter<'_>, columns: &[&str]) -> fmt::Result {
     writeln!(formatter, "| {} |\n{}|", columns.join(" | "), "|---".repeat(columns.len()))
 }
 
@@ -116,6 +116,7 @@ impl fmt::Display for TimeTable {
         if self.cascades.len() > 1 {
             self.write_cascades(formatter)?;
         }
+        write!(formatter, "{}", self.downloads)?;
         if let Some(member) = &self.slowest_member {
             writeln!(formatter, "{member}\n")?;
         }

@@ -5,6 +5,7 @@
 //! each batch's certificate, and [`table`] summarizes the paths, the phases and the machines' load.
 
 mod cause;
+mod downloads;
 mod downtime;
 mod machines;
 mod markdown;

@@ -6,6 +6,7 @@ use qmix::devnet::RelayId;
 use qmix_protocol::driver::Event;
 use serde::Serialize;
 
+use super::downloads::DownloadTimes;
 use super::downtime::Downtimes;
 use super::machines::{MachineShare, measure_machines, summarize_machines};
 use super::path::{CausalGraph, Segment};
@@ -18,12 +19,12 @@ use crate::scenario::Scenario;
 pub(super) const RECEIPT_DELAY_COUNT: f64 = 4.0;
 /// The round trips of TCP, TLS and the post.
 pub(super) const SOURCE_DELAY_COUNT: f64 = 6.0;
-/// The round trip of a download.
-pub(super) const NEWSROOM_DELAY_COUNT: f64 = 2.0;
+/// The exit members push a batch.
+pub(super) const NEWSROOM_DELAY_COUNT: f64 = 1.0;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct TimeTable {
-    /// A tip's time to its receipt, from there to the inbox, and in all.
+    /// A tip's time to its receipt, from there to the inbox, in all, and from its batch's publication.
     pub tip_phases: Vec<Phase>,
     /// From a batch's first report until an honest member had finished the phase. A member that was down
     /// or cut off in that time does not count.
@@ -43,6 +44,7 @@ pub struct TimeTable {
     pub critical_path: Vec<PathRow>,
     pub slowest_member: Option<SlowestMember>,
     pub cascades: Vec<CascadeRow>,
+    pub downloads: DownloadTimes,
     /// The report's `generator_overloads`.
     pub starved_client_machines: Vec<String>,
 }
@@ -114,7 +116,9 @@ fn get_group_name(scenario: &Scenario, group: u8) -> String {
     }
 }
 
-fn iter_events(histories: &[MachineHistory]) -> impl Iterator<Item = (RelayId, f64, &Event)> {
+pub(super) fn iter_events(
+    histories: &[MachineHistory],
+) -> impl Iterator<Item = (RelayId, f64, &Event)> {
     histories.iter().flat_map(|history| &history.records).filter_map(|record| match record {
         // Events before the load have the time 0.
         Record::Event { relay, time_ms: time_ms @ 1.., event } => {
@@ -250,6 +254,7 @@ impl TimeTable {
             critical_path: Vec::new(),
             slowest_member: None,
             cascades: Vec::new(),
+            downloads: DownloadTimes::new(scenario, histories),
             starved_client_machines: report.measurements.generator_overloads.clone(),
         };
         table.add_tip_phases(report, compute_limit(paths.get(&last_phase)));
@@ -293,12 +298,13 @@ impl TimeTable {
             let receipt = (RECEIPT_DELAY_COUNT + client_factor * SOURCE_DELAY_COUNT) * delay;
             let download = client_factor * NEWSROOM_DELAY_COUNT * delay;
             let delivery = self.median_batch_interval_seconds / 2.0 + batch_limit + download;
-            [receipt, delivery, receipt + delivery]
+            [receipt, delivery, receipt + delivery, download]
         });
         let phases = [
             ("from submission to receipt", report.receipt_seconds),
             ("from receipt to inbox", report.delivery_seconds),
             ("in all", report.end_to_end_seconds),
+            ("from publication to inbox", self.downloads.seconds),
         ];
         for (index, (name, seconds)) in phases.into_iter().enumerate() {
             let limit_seconds = limits.map(|limits| limits[index]);

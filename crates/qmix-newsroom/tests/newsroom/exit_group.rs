@@ -25,7 +25,7 @@ use qmix_protocol::directory::{
     Cascade, CascadeState, Directory, Mailbox, MailboxState, RelayDescriptor,
 };
 use qmix_protocol::ids::BucketIndex;
-use qmix_protocol::mailbox::{Acknowledgement, BucketTable, Page, PartShard, ReadQuery, ReadReply};
+use qmix_protocol::mailbox::{Acknowledgement, BucketTable, Page, ReadQuery, ReadReply};
 use qmix_protocol::open_set::{Condition, OpenSet, OpenSetCertificate, SignedVote, Vote};
 use qmix_protocol::replies::{Reply, ReplyFile, ReplyHeader, ReplyStatus};
 use qmix_protocol::{BatchNumber, CascadeId, Epoch, MemberSet};
@@ -146,7 +146,7 @@ async fn serve_request(
             backlog.requests.open_set_request_count.fetch_add(1, Ordering::SeqCst);
             serve_open_set(State(backlog)).await
         }
-        "shard" => encode(&None::<PartShard>),
+        "feed" => Vec::new(),
         "read" => {
             let query: ReadQuery = borsh::from_slice(&body).unwrap();
             backlog.requests.read_queries.lock().unwrap().push(query);

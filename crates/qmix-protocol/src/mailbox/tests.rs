@@ -4,7 +4,7 @@ use bytes::Bytes;
 use qmix_crypto::{BUCKET_ENTRY_BYTES, Digest, IdentitySecret, aggregate_bls};
 
 use super::{
-    BucketTable, PAGE_ENTRY_COUNT, Page, PageError, PartDecoder, PartShard, ShardQuery,
+    BucketTable, FeedCode, PAGE_ENTRY_COUNT, Page, PageError, PartDecoder, PartShard,
     compute_bucket_root,
 };
 use crate::blob::Blob;
@@ -147,46 +147,50 @@ fn certificate_without_a_quorum_is_rejected() {
     assert_eq!(result, Err(PageError::InvalidCertificate(BATCH)));
 }
 
-const SHARD_QUERY: ShardQuery =
-    ShardQuery { bucket: BucketIndex(0), batch: BATCH, part_index: 0, wait_ms: 0 };
-
 /// Passes the shards of `pages` from each member to a decoder, after `alter`. Returns the number of
-/// shards after which it had the pages.
-fn count_required_shards(
+/// shards after which it had the pages, and the members that it found to be faulty.
+fn decode_part(
     output: &CertifiedOutput,
+    code: FeedCode,
     pages: &[Page],
     alter: impl Fn(MemberIndex, &mut PartShard),
-) -> Option<usize> {
-    let (committee, mut decoder) = (&output.committee, PartDecoder::new(SHARD_QUERY));
+) -> Option<(usize, MemberSet)> {
+    let (committee, mut decoder) =
+        (&output.committee, PartDecoder::new(BucketIndex(0), code, (BATCH, 0)));
     let index = committee.members().iter().position(|member| {
-        let mut shard = PartShard::encode(committee, member, pages.to_vec()).unwrap();
+        let mut shard = PartShard::encode(committee, code, member, 0, pages.to_vec()).unwrap();
         alter(member, &mut shard);
         let Some(decoded) = decoder.insert_shard(committee, member, shard) else { return false };
         assert!(decoded.iter().map(|page| page.page()).eq(pages));
         true
     });
-    index.map(|index| index + 1)
+    index.map(|index| (index + 1, decoder.get_faulty_members()))
 }
 
 #[test]
-fn part_decodes_from_a_quorum_of_shards_whatever_one_member_sends() {
+fn part_decodes_from_k_right_shards_and_names_the_member_with_a_wrong_one() {
     let output = CertifiedOutput::new(&[(0, PAGE_ENTRY_COUNT + 1)], 3);
     let pages = [0, 1].map(|index| output.get_page(0, index).unwrap());
-    assert_eq!(count_required_shards(&output, &pages, |_, _| {}), Some(3));
-    let alterations: [fn(&mut PartShard); 5] = [
-        |reply| reply.shard = reply.shard.iter().map(|byte| !byte).collect(),
-        |reply| reply.shard.truncate(64),
-        |reply| reply.summary.length = u32::MAX,
-        |reply| reply.certificate.statement.packet_count += 1,
-        |reply| reply.certificate.statement.position.number = BATCH.next(),
+    let alterations: [fn(&mut PartShard); 6] = [
+        |item| item.shard = item.shard.iter().map(|byte| !byte).collect(),
+        |item| item.shard.truncate(64),
+        |item| item.summary.length = u32::MAX,
+        |item| item.part_index = 1,
+        |item| item.certificate.statement.packet_count += 1,
+        |item| item.certificate.statement.position.number = BATCH.next(),
     ];
-    for alteration in alterations {
-        let alter = |member, reply: &mut PartShard| {
-            if member == MemberIndex(0) {
-                alteration(reply);
-            }
-        };
-        assert_eq!(count_required_shards(&output, &pages, alter), Some(4));
+    for (code, count) in [(FeedCode::Copies, 1), (FeedCode::Shards, 2)] {
+        let result = decode_part(&output, code, &pages[..count], |_, _| {});
+        assert_eq!(result, Some((count, MemberSet::EMPTY)));
+        for alteration in alterations {
+            let alter = |member, item: &mut PartShard| {
+                if member == MemberIndex(0) {
+                    alteration(item);
+                }
+            };
+            let result = decode_part(&output, code, &pages[..count], alter);
+            assert_eq!(result, Some((count + 1, MemberSet::of(MemberIndex(0)))));
+        }
     }
 }
 
@@ -194,8 +198,14 @@ fn part_decodes_from_a_quorum_of_shards_whatever_one_member_sends() {
 fn part_with_an_altered_or_missing_page_is_refused_even_from_all_members() {
     let output = CertifiedOutput::new(&[(0, PAGE_ENTRY_COUNT + 1)], 3);
     let [first, last] = [0, 1].map(|index| output.get_page(0, index).unwrap());
-    let altered = Page { entries: build_entries(0, 1).into(), ..last.clone() };
-    for pages in [vec![first.clone()], vec![last], vec![first, altered]] {
-        assert_eq!(count_required_shards(&output, &pages, |_, _| {}), None);
+    let alter_page = |page: &Page| Page { entries: build_entries(0, 2).into(), ..page.clone() };
+    for (code, pages) in [
+        (FeedCode::Copies, vec![alter_page(&first)]),
+        (FeedCode::Copies, vec![last.clone()]),
+        (FeedCode::Shards, vec![first.clone()]),
+        (FeedCode::Shards, vec![last.clone()]),
+        (FeedCode::Shards, vec![first, alter_page(&last)]),
+    ] {
+        assert_eq!(decode_part(&output, code, &pages, |_, _| {}), None);
     }
 }

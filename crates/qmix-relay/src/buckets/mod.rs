@@ -16,6 +16,7 @@ mod archive;
 mod backlog;
 pub(crate) mod custody;
 mod expiry_limit;
+mod feeds;
 mod floor_history;
 mod maintenance;
 mod network;
@@ -28,7 +29,6 @@ mod replies;
 mod retention;
 mod routes;
 mod running_operations;
-mod shards;
 mod shortage;
 mod skipped;
 mod state;
@@ -64,12 +64,12 @@ use crate::storage::Volume;
 use acknowledgements::AcknowledgementTable;
 use archive::Archive;
 use backlog::Backlog;
+use feeds::FrameCache;
 use floor_history::FloorHistory;
 use outputs::{OutputDirectory, OutputFile};
 use replies::Replies;
 use retention::RetainedFiles;
 use running_operations::RunningOperations;
-use shards::ShardCache;
 use shortage::ShortageMarker;
 use state::State;
 
@@ -157,7 +157,7 @@ pub struct BucketStore {
     backlog: Backlog,
     archive: Option<Archive>,
     replies: Replies,
-    shard_cache: ShardCache,
+    frame_cache: FrameCache,
     /// The reads of output, retained and reply files.
     file_reads: Arc<RunningOperations>,
     state: Mutex<State>,
@@ -238,7 +238,7 @@ impl BucketStore {
             backlog,
             archive,
             replies: Replies::new(path.join("replies"), signer)?,
-            shard_cache: ShardCache::new(member),
+            frame_cache: FrameCache::new(member),
             state: Mutex::new(State { is_snapshot_pending, ..State::new(snapshot.floors.clone()) }),
             acknowledgements: Mutex::new(acknowledgements),
             latest_certificate: watch::Sender::default(),

@@ -1,15 +1,18 @@
 //! The HTTPS routes of a bucket store. See `docs/mailbox-protocol.md`.
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Bytes;
+use axum::body::{Body, Bytes};
 use axum::extract::{ConnectInfo, DefaultBodyLimit, Path, State};
 use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Extension, Router};
 use borsh::BorshDeserialize;
+use futures_util::StreamExt;
 use qmix_protocol::CascadeId;
 use qmix_protocol::certificate::BatchCertificate;
 use qmix_protocol::context::encode;
@@ -40,10 +43,14 @@ async fn route_request(
     Path((cascade, operation)): Path<(CascadeId, String)>,
     client: Option<Extension<ConnectInfo<SocketAddr>>>,
     body: Bytes,
-) -> Result<(Extension<ReadSlot>, Vec<u8>), RouteError> {
+) -> Result<Response, RouteError> {
     let store = find_store(cascade).ok_or_else(|| {
         (StatusCode::NOT_FOUND, format!("this relay is not an exit member of cascade {cascade}"))
     })?;
+    if operation == "feed" {
+        let frames = store.open_feed(decode_request(&body)?);
+        return Ok(Body::from_stream(frames.map(Ok::<_, Infallible>)).into_response());
+    }
     let _query_slot = match client.filter(|_| matches!(&*operation, "reply-query" | "reply-lookup"))
     {
         Some(Extension(ConnectInfo(address))) => {
@@ -58,7 +65,7 @@ async fn route_request(
         None => None,
     };
     let (reply, slot) = store.handle_request(&operation, &body).await?;
-    Ok((Extension(slot), reply))
+    Ok((Extension(slot), reply).into_response())
 }
 
 impl BucketStore {
@@ -74,10 +81,6 @@ impl BucketStore {
                     reply.map_err(|error| self.hide_error("reading pages", error))?;
                 self.record_outcome("reading pages", Ok(()));
                 return Ok((encode(&reply), slot));
-            }
-            "shard" => {
-                let reply = self.read_shard(decode_request(body)?).await;
-                return reply.map_err(|error| self.hide_error("reading pages", error));
             }
             "certificate" => Ok(encode(&self.wait_for_certificate(decode_request(body)?).await)),
             "acknowledge" => {

@@ -11,7 +11,7 @@ use axum::http::{HeaderMap, Request, StatusCode, Version};
 use axum::response::{IntoResponse, Response};
 use axum::{BoxError, Router};
 use bytes::Bytes;
-use futures_util::{FutureExt, stream};
+use futures_util::{TryStreamExt, stream};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::body::Incoming;
 use hyper::service::service_fn;
@@ -184,13 +184,13 @@ impl Server {
             let stream_charge = (request.version() == Version::HTTP_2).then(|| {
                 budgets.streams.charge_stream(MIN_CHARGED_BYTES as usize, &stream_token, &eviction)
             });
-            let response = self.clone().serve_request(
+            self.clone().serve_request(
                 request,
+                handler,
                 stream_charge,
                 budgets.clone(),
                 eviction.clone(),
-            );
-            response.inspect(move |_| drop(handler))
+            )
         });
         let mut builder = Builder::new(TokioExecutor::new());
         builder
@@ -228,6 +228,7 @@ impl Server {
     async fn serve_request(
         self: Arc<Self>,
         request: Request<Incoming>,
+        handler: watch::Receiver<()>,
         stream_charge: Option<Charge>,
         budgets: Budgets,
         eviction: CancellationToken,
@@ -244,6 +245,16 @@ impl Server {
             self.handle_request(request, max_body_bytes, charge_request).await.into_response();
         // They hold a route's permits until the body is charged, but not until the client reads it.
         let _extensions = std::mem::take(response.extensions_mut());
+        if hyper::body::Body::size_hint(response.body()).upper().is_none() {
+            let charge_chunk = move |bytes: Bytes| {
+                // The connection is not idle, and the stream is charged, until the body ends.
+                let _guards = (&handler, &stream_charge);
+                self.metrics.response_bytes.inc_by(bytes.len() as u64);
+                charge_response(&budgets, bytes, &eviction)
+            };
+            return Ok(response
+                .map(|body| Body::from_stream(body.into_data_stream().map_ok(charge_chunk))));
+        }
         if stream_charge.is_none()
             && hyper::body::Body::size_hint(response.body()).lower() < MIN_CHARGED_BYTES
         {
@@ -256,10 +267,7 @@ impl Server {
             let charges = (budgets.bodies.charge_bytes(bytes.len(), 0, &eviction), stream_charge);
             return Ok(Response::from_parts(parts, self.spool.build_body(bytes, charges).await));
         }
-        let bytes = match bytes.len() as u64 {
-            ..MIN_CHARGED_BYTES => bytes,
-            _ => budgets.bodies.charge_body(bytes, &eviction),
-        };
+        let bytes = charge_response(&budgets, bytes, &eviction);
         let body = match stream_charge {
             // hyper would drop an empty body, and so its charge, while the header is still queued.
             Some(charge) if bytes.is_empty() => {
@@ -303,6 +311,13 @@ impl Server {
         let body_bytes = hyper::body::Body::size_hint(response.body()).lower();
         self.metrics.response_bytes.inc_by(body_bytes);
         Ok(response)
+    }
+}
+
+fn charge_response(budgets: &Budgets, bytes: Bytes, eviction: &CancellationToken) -> Bytes {
+    match bytes.len() as u64 {
+        ..MIN_CHARGED_BYTES => bytes,
+        _ => budgets.bodies.charge_body(bytes, eviction),
     }
 }
 

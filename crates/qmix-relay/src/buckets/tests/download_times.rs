@@ -1,5 +1,5 @@
 //! Times the downloads of a busy exit group over TCP with long round trips.
-//! `journal/coded-downloads.md` has the command.
+//! `journal/feeds.md` has the command.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
@@ -86,8 +86,8 @@ fn measure_cpu_seconds() -> [f64; 2] {
     seconds
 }
 
-/// Without `is_coded`, the certificates understate the batches, so that no reader requests shards.
-async fn measure_downloads(is_coded: bool, behavior: Behavior) {
+/// Without `has_feeds`, the certificates understate the batches, so that no reader follows feeds.
+async fn measure_downloads(has_feeds: bool, behavior: Behavior) {
     let mut builder = Builder::new_multi_thread();
     let runtime = builder.worker_threads(3).thread_name("exit").enable_all().build().unwrap();
     let batch_queue = Arc::new(BatchQueue::default());
@@ -108,7 +108,7 @@ async fn measure_downloads(is_coded: bool, behavior: Behavior) {
         let (output, certificate) =
             group.certify_entries(build_entries(tip_count), Epoch(0), false);
         let mut statement = certificate.statement;
-        statement.packet_count = if is_coded { statement.packet_count } else { 1000 };
+        statement.packet_count = if has_feeds { statement.packet_count } else { 1000 };
         (output, group.certify_statement(statement, 5))
     });
     let clients =
@@ -168,7 +168,7 @@ async fn measure_downloads(is_coded: bool, behavior: Behavior) {
     let [member_seconds, reader_seconds] =
         [0, 1].map(|index| measure_cpu_seconds()[index] - start_cpu_seconds[index]);
     println!(
-        "is_coded {is_coded}: seconds until the median reader, the busiest and the last had the batch"
+        "has_feeds {has_feeds}: seconds until the median reader, the busiest and the last had the batch"
     );
     for (index, start_time) in publication_times.into_iter().enumerate() {
         let mut durations =
@@ -212,12 +212,12 @@ async fn time_downloads_of_pages_with_corrupt_members() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 3)]
 #[ignore = "a measurement that writes 2 GB, and runs under tests/delayed_links.py"]
-async fn time_downloads_of_shards_with_stalling_members() {
+async fn time_downloads_of_feeds_with_stalling_members() {
     measure_downloads(true, Behavior::Stall).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 3)]
 #[ignore = "a measurement that writes 2 GB, and runs under tests/delayed_links.py"]
-async fn time_downloads_of_shards_with_corrupt_members() {
+async fn time_downloads_of_feeds_with_corrupt_members() {
     measure_downloads(true, Behavior::Corrupt).await;
 }

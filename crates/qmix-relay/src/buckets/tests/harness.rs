@@ -7,10 +7,12 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use axum::Router;
-use axum::body::Bytes;
+use axum::body::{Body, Bytes};
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use axum::routing::post;
+use futures_util::{FutureExt, StreamExt};
 use qmix_client::buckets::{BucketChunk, BucketReader, ExitGroup};
 use qmix_crypto::{
     BUCKET_ENTRY_BYTES, Digest, IdentitySecret, SealContext, TipId, aggregate_bls, seal_tip,
@@ -85,8 +87,8 @@ pub enum Behavior {
     /// Serves one batch of each request.
     Truncate,
     DropAcknowledgements,
-    WithholdShards,
-    /// Takes turns in altering, withholding and denying pages and shards, and denies every certificate.
+    WithholdFeeds,
+    /// Alters, withholds or denies pages and shards at random, and denies every certificate.
     Corrupt,
     Delay(Duration),
     /// Delays a page by the whole time, also after a long poll, and any other reply by up to 600 ms.
@@ -110,7 +112,9 @@ pub struct Member {
     pub read_count: AtomicUsize,
     /// Like `read_count`, without the long polls and prefetches for a future batch.
     pub due_read_count: AtomicUsize,
-    pub shard_request_count: AtomicUsize,
+    pub feed_request_count: AtomicUsize,
+    /// Each open feed holds a clone.
+    pub feed_token: Arc<()>,
     /// The highest batch of any read.
     pub last_read_batch: AtomicU64,
 }
@@ -130,11 +134,49 @@ async fn serve_request(
     State(member): State<Arc<Member>>,
     Path(operation): Path<String>,
     body: Bytes,
-) -> Result<Vec<u8>, (StatusCode, String)> {
+) -> Result<Response, (StatusCode, String)> {
+    if operation == "feed" {
+        return serve_feed(member, body).ok_or((StatusCode::NOT_FOUND, String::new()));
+    }
     let mut stops = member.stops.subscribe();
     tokio::select! {
-        response = build_response(&member, operation, body) => response,
+        response = build_response(&member, operation, body) => response.map(Vec::into_response),
         _ = stops.changed() => Err((StatusCode::SERVICE_UNAVAILABLE, String::new())),
+    }
+}
+
+fn serve_feed(member: Arc<Member>, body: Bytes) -> Option<Response> {
+    member.feed_request_count.fetch_add(1, Ordering::Relaxed);
+    // The store of another member has only that member's shards.
+    let store = member.store.lock().unwrap().clone();
+    let store = store.filter(|_| !member.is_store_shared.load(Ordering::Relaxed))?;
+    let (mut stops, token) = (member.stops.subscribe(), member.feed_token.clone());
+    let frames = store.open_feed(borsh::from_slice(&body).unwrap());
+    let frames = frames.then(move |frame| {
+        let _token = &token;
+        alter_frame(member.clone(), body.clone(), frame).map(Ok::<_, std::convert::Infallible>)
+    });
+    Some(
+        Body::from_stream(frames.take_until(async move { stops.changed().await.ok() }))
+            .into_response(),
+    )
+}
+
+async fn alter_frame(member: Arc<Member>, request: Bytes, frame: Bytes) -> Bytes {
+    let behavior = *member.behavior.lock().unwrap();
+    match (behavior, rand::random_range(0..5)) {
+        (Behavior::Stall | Behavior::WithholdFeeds, _) | (Behavior::Corrupt, 0) => {
+            std::future::pending().await
+        }
+        (Behavior::Corrupt, 1..3) => {
+            let mut bytes = frame.to_vec();
+            bytes[frame.len() - 100] ^= 1;
+            bytes.into()
+        }
+        _ => match &*member.rewriter.lock().unwrap() {
+            Some(rewrite) => rewrite("feed", &request, frame.into()).into(),
+            None => frame,
+        },
     }
 }
 
@@ -157,13 +199,8 @@ async fn build_response(
         query.batch_count = if behavior == Behavior::Truncate { 1 } else { query.batch_count };
         body = encode(&query).into();
     }
-    member.shard_request_count.fetch_add((operation == "shard").into(), Ordering::Relaxed);
     match (behavior, operation.as_str()) {
-        (Behavior::Stall, _) | (Behavior::WithholdShards, "shard") => std::future::pending().await,
-        // The store of another member has only that member's shards.
-        (_, "shard") if member.is_store_shared.load(Ordering::Relaxed) => {
-            return Err((StatusCode::NOT_FOUND, String::new()));
-        }
+        (Behavior::Stall, _) => std::future::pending().await,
         (Behavior::Delay(delay), _) => sleep(delay).await,
         (Behavior::Stale, "read") => return Ok(encode(&ReadReply::Pages(Vec::new()))),
         (Behavior::Stale, "certificate") => return Ok(encode(&None::<BatchCertificate>)),
@@ -184,22 +221,14 @@ async fn build_response(
         let has_page = reply.len() > BUCKET_ENTRY_BYTES;
         sleep(if has_page { delay } else { delay.min(Duration::from_millis(600)) }).await;
     }
-    if behavior == Behavior::Corrupt {
-        let has_entries = reply.len() > 600;
-        match (operation.as_str(), rand::random_range(0..40)) {
-            ("certificate", _) => return Ok(encode(&None::<BatchCertificate>)),
-            ("shard", ..8) | ("read", ..5) if has_entries => std::future::pending().await,
-            ("read", ..10) if has_entries => {
-                return Ok(encode(&ReadReply::DeletedThrough(BatchNumber(u64::MAX))));
-            }
-            ("shard", ..16) if has_entries => reply.truncate(1),
-            ("shard", ..24) => {}
-            ("shard" | "read", _) if has_entries => {
-                let index = reply.len() - 100;
-                reply[index] ^= 1;
-            }
-            _ => {}
-        }
+    match (behavior, operation.as_str(), rand::random_range(0..8)) {
+        (Behavior::Corrupt, "certificate", _) => return Ok(encode(&None::<BatchCertificate>)),
+        (Behavior::Corrupt, "read", action) if reply.len() > BUCKET_ENTRY_BYTES => match action {
+            0 => std::future::pending().await,
+            1 => return Ok(encode(&ReadReply::DeletedThrough(BatchNumber(u64::MAX)))),
+            _ => *reply.last_mut().unwrap() ^= 1,
+        },
+        _ => {}
     }
     if let Some(rewrite) = &*member.rewriter.lock().unwrap() {
         reply = rewrite(&operation, &body, reply);
