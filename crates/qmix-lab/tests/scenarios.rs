@@ -115,6 +115,10 @@ fn time_table_shows_injected_waits() {
     assert!(get_seconds(1, "core_wait") >= 0.07, "{table:#}");
     assert!(get_seconds(2, "computing") > 0.0, "{table:#}");
     assert_eq!(table["relay_machine_count"], 1);
+    let download_seconds = table["downloads"]["seconds"]["max"].as_f64().unwrap();
+    assert!(0.0 < download_seconds, "{table:#}");
+    assert!(download_seconds < report["delivery_seconds"]["max"].as_f64().unwrap(), "{table:#}");
+    assert_eq!(table["downloads"]["slowest"][0]["seconds"]["max"], download_seconds);
 }
 
 #[test]

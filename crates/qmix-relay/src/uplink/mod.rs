@@ -49,8 +49,8 @@ impl TrafficClass {
     /// Returns the percentage of the link that the class gets while all classes have data.
     fn get_weight(self) -> f64 {
         match self {
-            Self::Batch => 80.0,
-            Self::Download => 15.0,
+            Self::Batch => 75.0,
+            Self::Download => 20.0,
             Self::Repeat => 5.0,
         }
     }
@@ -216,14 +216,14 @@ mod tests {
         };
         let max_burst_bytes = (uplink.max_rate * DOWNLOAD_BURST_DURATION.as_secs_f64()) as usize;
         for (batch_bytes, idle_bytes, burst_bytes) in
-            [(80_000, 0.0, 15_000), (0, 80_000.0, 15_000), (8_000_000, 0.0, max_burst_bytes)]
+            [(75_000, 0.0, 20_000), (0, 75_000.0, 20_000), (8_000_000, 0.0, max_burst_bytes)]
         {
             uplink.record_idle_time(Duration::from_secs_f64(idle_bytes / uplink.max_rate));
             send_bytes([Some(10), None, None], batch_bytes);
             let [batch_bytes, ..] = send_bytes([Some(10), Some(10), None], burst_bytes);
             assert!(batch_bytes <= 20, "{batch_bytes}");
             let [batch_bytes, ..] = send_bytes([Some(10), Some(10), None], 9500);
-            assert!(batch_bytes.abs_diff(8000) <= 50, "{batch_bytes}");
+            assert!(batch_bytes.abs_diff(7500) <= 50, "{batch_bytes}");
         }
     }
 
@@ -233,8 +233,8 @@ mod tests {
         uplink.register_queue(&queue);
         for (item_lengths, expected_permilles) in [
             ([None, Some(65), None], [0, 1000, 0]),
-            ([Some(140), Some(65), Some(700)], [800, 150, 25]),
-            ([None, Some(8), Some(140)], [0, 750, 125]),
+            ([Some(140), Some(65), Some(700)], [750, 200, 25]),
+            ([None, Some(8), Some(140)], [0, 800, 100]),
             ([Some(140), None, None], [1000, 0, 0]),
         ] {
             *queue.item_lengths.lock() = item_lengths;
