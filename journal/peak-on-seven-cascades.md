@@ -145,7 +145,8 @@ The slowest member was relay-2-0-5, on machine 2. It held each batch for 2.56 s,
 
 - The batches were on time: the slowest reached half of its honest exit members in 24.5 s, against 44.5 s before. The machines were others, with about the same loss to their hosts.
 - **The download is now the longest tail.** A tip took up to 52 s from its receipt, so over 20 s passed outside its batch's path. The worst times were of tips submitted from 220 to 260 s, around the rollback.
-  The cause is not known. The wait for a fifth shard, a rolled-back exit member and a starved newsroom machine are the candidates, and the trace does not cover that leg.
+  Of the 47,270 tips over 30 s from their receipt, 44,981 were for mailbox 0, which got 3,200 tips/s, and 28,189 came through cascade 3, whose faults were
+  `tamper`, `withhold` and `corrupt_mailbox`. Most were submitted from 220 to 280 s. [Feeds](feeds.md) has the causes that were found.
 - **Sources wait in refusals.** The slowest receipt took 29 s, and over 20 s in most periods of 4 s from 40 s on, which is the time for which a refused source tries other cascades. 1% took over 7.9 s.
   Seven cascades have only 7% of headroom at the default rate, before the controller limits any.
 - In the slowest tenth of the batches, waiting for a core took 5.3 s, and for links 6.5 s.

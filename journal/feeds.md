@@ -1,5 +1,7 @@
 # From the exit's publication to the newsroom
 
+The first design was long polls for 5 of 7 shards. [Feeds](#feeds) replaced it.
+
 ## Problem
 
 A reader polled one member for its pages. One that withheld them cost 1.25 s and a round trip, and each cheater can do that to a
@@ -27,9 +29,7 @@ Seven real stores serve 1,000 readers of 500 buckets over uplinks of 250 Mbit/s,
 with the lab's skew. TCP has round trips of 100 to 600 ms and an MTU of 60,000, and two members get the output 0.4 s late. Times end
 when a reader has verified its pages.
 
-```sh
-python3 tests/delayed_links.py cargo test --offline -p qmix-relay --lib time_downloads_of -- --ignored --nocapture --test-threads 1
-```
+The command is [below](#measurements-of-feeds).
 
 All runs used the test profile on a shared machine of 32 cores, with all readers in one process. No idle machine was free.
 
@@ -57,8 +57,46 @@ A third of the members' time is for each bucket and not for each reader, and the
 The second version missed that a link which was idle had kept nothing for the first batch. So the uplink's share is the larger gain, and
 pages get it too.
 
+## Feeds
+
+### Problem
+
+In the [peak](peak-on-seven-cascades.md), a tip spent up to 30 s in this leg. Nearly all such tips were for the busiest mailbox, most in the cascade
+whose exit members altered their shards. The slowest times jumped by 22 s for tips of second 224, and then fell for 60 s: one stall, and a slow recovery.
+That run recorded nothing about the leg, so its cause is inferred. These were found, and the first two were reproduced:
+
+1. With two faulty members, 5 of 7 shards need the slowest honest member. Wrong shards counted as progress, so the reader waited up to 10 s for it.
+2. It then read pages for 16 batches, which is 56 s. The bytes per member show that cascade 3 often did. A reader whose three polled members were the
+   two faulty ones and the late one learned of no batch until its probe after 10 s.
+3. The hedge delay was twice the third-highest latency, and a cancelled request counts with its age. So two members that withhold and one that
+   lags doubled it with each batch. It now follows the median of the measured members.
+4. A reader tried up to 28 sets of shards of 11 MB for each part, and asked the same cheaters again for the next.
+5. Mailbox 0 was on a machine whose host took up to 61% of its processor time from 200 s on. That remains, and the lab's table now names it.
+
+### Options
+
+Copies are per member, with two members dead and eight readers per bucket.
+
+| Option | Waits for | Copies | Outcome |
+|---|---|---|---|
+| Pages | A timer, per cheater and batch of its choice | 1.6 | Stays for quiet days and for catching up |
+| Long polls for 5 of 7 | The slowest honest member | 1.6 | Removed |
+| Pushed, 3 of 7, and copies from three members for small buckets | The third honest member; for a 35th of the small readers the slowest | 3.3 as measured | Built and dropped. It exceeded the downloads' 15% of a saturated uplink, and fell 13.8 s behind. Beside two cheaters and a member that lagged by 12 s, the last reader still took 12.6 s. |
+| Pushed, 3 of 5, with members replaced as they fail | The slowest honest member, whenever cheaters choose | 2.7 | Rejected on paper |
+| Chosen: pushed, 4 of 7, and copies from four members for small buckets | The fourth honest member | 2.0 | |
+
+Copies save the exit nothing once its uplink is the limit: by arithmetic, each millisecond of processor time costs one of the link. They
+save a newsroom three of seven connections. So the choice is by the product of the bucket's and the batch's size. With 30 open
+cascades about nine in ten newsrooms take copies, and with 7 at the peak almost none. The downloads' share of a saturated uplink rose from 15% to
+20%, which is the proportion of 2.0 copies to the 7.7 of mixing.
+
+### Measurements of feeds
+
+```sh
+python3 tests/delayed_links.py cargo test --offline -p qmix-relay --lib time_downloads_of -- --ignored --nocapture --test-threads 1
+```
+
 ## The simulator
 
-It counted 3 delays and the hedge from the first member. For large batches it now counts 1 delay from the fifth member, and for all the
-time to send 1.6 copies. It still omits TCP, the inbox, and the downloads' load on the other traffic. It has no reader, so no mutation covers
-the shards. `corrupt_mailbox` alters and withholds them on real relays.
+For large batches it counts 1 delay from the fourth honest member, and the time to send 2 copies. It omits TCP, the inbox, and the downloads'
+load on the other traffic. It has no reader, so no mutation covers the feeds. On real relays, `corrupt_mailbox` alters, repeats, delays and withholds frames.
