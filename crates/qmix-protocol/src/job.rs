@@ -161,6 +161,13 @@ pub struct RunResult {
     pub output: Option<Bytes>,
 }
 
+impl RunResult {
+    /// Returns whether the batch was retired before the run's job started.
+    pub fn is_skipped(&self) -> bool {
+        self.fragments.is_empty() && self.output.is_none()
+    }
+}
+
 #[derive(Debug)]
 pub enum TransferOutput {
     Encoded { object: ObjectId, fragment: Fragment },

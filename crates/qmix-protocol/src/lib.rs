@@ -39,6 +39,8 @@ pub mod message;
 pub mod health;
 pub mod keys;
 pub mod repair;
+#[cfg(test)]
+mod testing;
 pub mod transfer;
 
 // The stages, which a batch passes in the order entry, agreement, mixing, handoff.

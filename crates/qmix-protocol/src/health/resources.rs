@@ -51,7 +51,7 @@ impl PeelingJobs {
         self.busy_seconds / PEELING_TIME_CONSTANT.as_secs_f64()
     }
 
-    fn finish_job(&mut self, now: Time) {
+    fn finish_job(&mut self, now: Time, is_skipped: bool) {
         let work = self.pending_work / self.pending_count.max(1) as f64;
         self.pending_work -= work;
         self.pending_count = self.pending_count.saturating_sub(1);
@@ -59,7 +59,7 @@ impl PeelingJobs {
         let weight = (-elapsed.div_duration_f64(PEELING_TIME_CONSTANT)).exp();
         self.busy_seconds =
             weight * self.busy_seconds + std::mem::take(&mut self.unsampled_duration).as_secs_f64();
-        self.finished_work = weight * self.finished_work + work;
+        self.finished_work = weight * self.finished_work + if is_skipped { 0.0 } else { work };
     }
 }
 
@@ -86,8 +86,8 @@ impl ResourceMonitor {
         let now = context.now;
         self.advance_time(now);
         match input {
-            Input::JobFinished(JobOutput::Mixing(MixingOutput::Peeled { .. })) => {
-                self.peeling_jobs.finish_job(now);
+            Input::JobFinished(JobOutput::Mixing(MixingOutput::Peeled { result, .. })) => {
+                self.peeling_jobs.finish_job(now, result.is_skipped());
                 if self.peeling_jobs.compute_utilization() > MAX_PEELING_UTILIZATION {
                     self.busy_until = now + FINDING_DURATION;
                 }

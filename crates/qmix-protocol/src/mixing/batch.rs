@@ -1,6 +1,7 @@
 //! One batch on its way through the layers that this member holds.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use qmix_crypto::LayerSecret;
@@ -31,6 +32,9 @@ pub struct Batch {
     received_steps: BTreeSet<RunStart>,
     slice_outputs: BTreeMap<u8, Bytes>,
     has_unmerged_output: bool,
+    /// The jobs of the runs refer to this weakly, and skip their work once the batch is retired. A slow
+    /// member would otherwise fall ever further behind a group that does not wait for it.
+    run_token: Arc<()>,
 }
 
 fn count_bytes(packets: &[Bytes]) -> usize {
@@ -121,8 +125,10 @@ impl Batch {
                 byte_count: secrets.len() * count_bytes(&packets),
                 ..Work::default()
             };
+            let token = Arc::downgrade(&self.run_token);
             context.run_job(batch.0, work, move |_| {
-                let result = compute_run(layout, own_index, mode, &secrets, &packets);
+                let compute_result = |_| compute_run(layout, own_index, mode, &secrets, &packets);
+                let result = token.upgrade().map(compute_result).unwrap_or_default();
                 JobOutput::Peeled { batch, slice, result }.into()
             });
             false
@@ -149,5 +155,55 @@ impl Batch {
                 encode_output(layout, own_index, batch, handoff_secret, output, packet_count);
             JobOutput::Merged { batch, output }.into()
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qmix_crypto::packet::MIXED_PACKET_BYTES;
+    use qmix_crypto::{Digest, LayerContext, LayerSeed};
+
+    use super::*;
+    use crate::driver::{Action, Input};
+    use crate::health::ResourceMonitor;
+    use crate::testing::{NoBlobs, build_context};
+
+    #[test]
+    fn queued_run_of_a_retired_batch_is_skipped_and_is_no_sample_of_the_speed() {
+        let (mut context, mut batch) = (build_context().0, Batch::default());
+        let layout = context.committee().layout;
+        let keys = LayerContext { network: Digest::default(), cascade: 0, group: 0, epoch: 0 };
+        let derive_secret =
+            |layer| LayerSeed::from_bytes([1; 32]).derive_secret(&keys, layout, layer);
+        let secrets = Vec::from_iter((0..layout.layer_count()).map(derive_secret).map(Some));
+        batch.handle_slices(&context, vec![vec![vec![9; MIXED_PACKET_BYTES].into()]; 2]);
+        batch.start_runs(
+            &mut context,
+            BatchNumber(1),
+            PacketFormat::V2 { bucket_count: 1 },
+            &secrets,
+        );
+        let mut monitor = ResourceMonitor::default();
+        monitor.observe_actions(context.now, &context.actions);
+
+        let mut finish_job = || {
+            let Some(Action::RunJob(job)) = context.actions.pop() else {
+                panic!("a job is missing")
+            };
+            context.now = context.now + std::time::Duration::from_millis(10);
+            let output = (job.function)(&NoBlobs);
+            let crate::job::JobOutput::Mixing(JobOutput::Peeled { result, .. }) = &output else {
+                panic!("the job is not a run: {output:?}")
+            };
+            let fragment_count = result.fragments.len();
+            monitor.observe_input(&context, &Input::JobFinished(output));
+            (fragment_count, monitor.compute_packet_nanoseconds(&context.config))
+        };
+        let (fragment_count, packet_nanoseconds) = finish_job();
+        assert!(fragment_count > 0 && packet_nanoseconds > 0);
+        drop(batch);
+        let (fragment_count, later_nanoseconds) = finish_job();
+        assert_eq!(fragment_count, 0);
+        assert!(later_nanoseconds > packet_nanoseconds * 3 / 2, "{later_nanoseconds} ns");
     }
 }

@@ -1,7 +1,6 @@
 //! An entry group in memory, with random link delays and an ideal agreement and fetcher.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,18 +15,19 @@ use crate::api::{
     EpochKeys, InclusionQuery, MemberStatus, Receipt, RefusalReason, Request, Response,
     SubmitResponse,
 };
-use crate::blob::{Blob, BlobId, Manifest};
+use crate::blob::{Blob, BlobId};
 use crate::certificate::{BatchPosition, EpochKeysStatement};
 use crate::committee::{Certificate, Committee, MultiSignature, Signer, select_honest_lower_bound};
 use crate::context::{Context, MemberConfig};
 use crate::directory::{Cascade, CascadeState, Directory, Parameters};
-use crate::driver::{self, Action, BlobReader, DiskState, RequestId};
+use crate::driver::{self, Action, DiskState, RequestId};
 use crate::entry::{Entry, EntryBatch, EntryLedger, Message, View};
 use crate::filter::EpochHashes;
 use crate::ids::{BatchNumber, CascadeId, Epoch, GroupIndex, MemberIndex, MemberSet, Time};
 use crate::keys::KeysReport;
 use crate::packet_format::DirectorySummary;
 use crate::report::{Report, ReportBody, SignedReport, Value};
+use crate::testing::NoBlobs;
 use crate::transfer::ObjectId;
 
 pub const MEMBER_COUNT: usize = 4;
@@ -103,22 +103,6 @@ pub struct Group {
     sent_count: u64,
     /// The digest that each member acknowledged at each (epoch, lane, height), as a signature.
     signatures: BTreeMap<(usize, usize, Epoch, u64), Signature>,
-}
-
-struct NoBlobs;
-
-impl BlobReader for NoBlobs {
-    fn get_blob_length(&self, _: BlobId) -> io::Result<u64> {
-        Err(io::ErrorKind::NotFound.into())
-    }
-
-    fn read_manifest(&self, _: BlobId) -> io::Result<Manifest> {
-        Err(io::ErrorKind::NotFound.into())
-    }
-
-    fn read_blob(&self, _: BlobId, _: u64, _: &mut [u8]) -> io::Result<()> {
-        Err(io::ErrorKind::NotFound.into())
-    }
 }
 
 pub fn build_parameters() -> Parameters {

@@ -1,13 +1,9 @@
-use std::sync::Arc;
-
-use qmix_crypto::IdentitySecret;
-
 use super::*;
 use crate::api::RefusalReason;
-use crate::committee::{Committee, Signer};
-use crate::context::MemberConfig;
-use crate::ids::{CascadeId, Epoch, GroupIndex};
+use crate::committee::Signer;
+use crate::ids::Epoch;
 use crate::signed_status::OpenSetSummary;
+use crate::testing::build_context;
 
 const ACCEPTING: EntryStatus =
     EntryStatus { admission: Ok(Epoch(4)), directory_version: 1, open_set: None };
@@ -26,20 +22,8 @@ struct Gateway {
 
 impl Gateway {
     fn new() -> Self {
-        let secrets = Vec::from_iter((0..7).map(|seed| IdentitySecret::from_seed([seed; 32])));
-        let identities = secrets.iter().map(IdentitySecret::get_public).collect();
-        let committee = Committee::new(Digest::default(), CascadeId(0), GroupIndex(0), identities);
-        let committee = Arc::new(committee.unwrap());
-        let signers =
-            Vec::from_iter(committee.members().iter().zip(secrets).map(|(index, secret)| Signer {
-                committee: committee.clone(),
-                index,
-                secret: secret.into(),
-            }));
-        let (signer, (parameters, directory)) = (signers[0].clone(), Default::default());
-        let config = MemberConfig { signer, committees: vec![committee], parameters, directory };
+        let (context, signers) = build_context();
         let (rounds, sent_messages, proofs) = Default::default();
-        let context = Context::new(config, [0; 32], Time::default());
         Self { context, rounds, signers, sent_messages, proofs }
     }
 
