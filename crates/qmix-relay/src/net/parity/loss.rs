@@ -19,6 +19,9 @@ const PRIOR_DATAGRAM_COUNT: f64 = 100.0;
 /// The target for the probability that a block loses more than its parity repairs. A batch depends
 /// on about a thousand blocks.
 const MAX_FAILURE_PROBABILITY: f64 = 5e-4;
+/// Above this length a block has few frames, and each parity frame takes a large part of the link. So the
+/// target grows with the length.
+const MAX_JUMBO_FRAME_BYTES: f64 = 9000.0;
 
 /// What the receiver has observed since its previous report. A burst is a run of lost frames.
 /// Frames that arrive after they were counted as lost are subtracted, so a count can be negative.
@@ -43,15 +46,17 @@ impl LossEstimate {
         Self { lost_count: self.burst_count, ..self }
     }
 
-    /// Returns the number of parity frames for a block of `data_count` data frames. The model is a
-    /// Poisson process of bursts, which all have the mean length.
-    pub fn count_parity(&self, data_count: usize) -> usize {
+    /// Returns the number of parity frames for a block of `data_count` data frames of `frame_bytes`. The
+    /// model is a Poisson process of bursts, which all have the mean length.
+    pub fn count_parity(&self, data_count: usize, frame_bytes: usize) -> usize {
+        let max_probability =
+            MAX_FAILURE_PROBABILITY * (frame_bytes as f64 / MAX_JUMBO_FRAME_BYTES).max(1.0);
         let burst_rate = self.burst_count / (self.sent_count + PRIOR_DATAGRAM_COUNT);
         let burst_length = (self.lost_count / self.burst_count).max(1.0);
         let is_sufficient = |&(burst_count, parity_count): &(u32, usize)| {
             // A burst that starts before the block may reach into it.
             let mean = burst_rate * ((data_count + parity_count - 1) as f64 + burst_length);
-            compute_poisson_tail(mean, burst_count) <= MAX_FAILURE_PROBABILITY
+            compute_poisson_tail(mean, burst_count) <= max_probability
         };
         (0u32..)
             .map(|burst_count| {
@@ -147,9 +152,9 @@ impl LossMonitor {
         };
     }
 
-    /// Returns whether a full block gets any parity.
+    /// Returns whether a full block of short frames gets any parity.
     pub fn needs_parity(&self) -> bool {
-        self.get_estimate().count_parity(MAX_DATA_COUNT) > 0
+        self.get_estimate().count_parity(MAX_DATA_COUNT, 0) > 0
     }
 
     pub(super) fn get_estimate(&self) -> LossEstimate {

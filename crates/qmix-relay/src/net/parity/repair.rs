@@ -16,7 +16,7 @@ pub const MAX_STORED_BYTES: usize = 4 << 20;
 const MIN_DECODE_RATE: f64 = 32e6;
 /// With the setup, a full block of 1,500-byte datagrams costs this multiple of its data.
 const DECODE_COST_FACTOR: f64 = 3.0;
-/// The decoder's setup costs as much as a block of this size.
+/// The decoder's setup costs less than a block of this size.
 const DECODE_SETUP_BYTES: usize = 256 << 10;
 const DECODE_BURST: Duration = Duration::from_secs(2);
 

@@ -128,7 +128,7 @@ impl ParitySender {
         let Some(block) = state.open_block.take_if(|block| is_due(block)) else { return };
         let data_count = block.datagram_ranges.len();
         let frame_bytes = PARITY_PREFIX_BYTES + block.max_shard_bytes;
-        let parity_count = self.monitor.get_estimate().count_parity(data_count);
+        let parity_count = self.monitor.get_estimate().count_parity(data_count, frame_bytes);
         let parity_count = parity_count.max(block.startup_count / STARTUP_DATA_COUNT);
         if parity_count == 0 || !self.budget.try_charge_bytes(parity_count * frame_bytes) {
             return;

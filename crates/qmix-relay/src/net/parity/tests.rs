@@ -241,13 +241,23 @@ fn parity_follows_the_loss_and_the_burst_length() {
         let (sent_count, lost_count) = (1e6, 1e6 * loss);
         let estimate =
             LossEstimate { sent_count, lost_count, burst_count: lost_count / burst_length };
-        [1, MAX_DATA_COUNT].map(|data_count| estimate.count_parity(data_count))
+        [1, MAX_DATA_COUNT].map(|data_count| estimate.count_parity(data_count, MTU))
     };
     assert_eq!(count_parity(0.0, 1.0), [0, 0]);
     assert_eq!(count_parity(0.0001, 1.0), [0, 1]);
     assert_eq!(count_parity(0.01, 1.0), [1, 6]);
     assert_eq!(count_parity(0.01, 10.0), [10, 20]);
     assert_eq!(count_parity(1.0, 1.0), [MAX_PARITY_COUNT; 2]);
+}
+
+#[test]
+fn rare_loss_adds_no_parity_to_a_block_of_a_few_huge_frames() {
+    let count_parity = |lost_count, frame_bytes| {
+        LossEstimate { sent_count: 1e4, lost_count, burst_count: lost_count }
+            .count_parity(13, frame_bytes)
+    };
+    assert_eq!([MTU, 9000, 60_000].map(|frame_bytes| count_parity(2.0, frame_bytes)), [1, 1, 0]);
+    assert_eq!(count_parity(10.0, 60_000), 1);
 }
 
 #[test]
@@ -258,7 +268,7 @@ fn parity_starts_with_a_loss_and_ends_after_it_or_with_congestion() {
         monitor.record_acknowledged(now, 10);
         let (lost_count, burst_count) = (i64::from(has_loss), 1);
         monitor.record_report(LossReport { lost_count, burst_count, repaired_bytes: 0 });
-        monitor.get_estimate().count_parity(1)
+        monitor.get_estimate().count_parity(1, MTU)
     };
     assert_eq!(send_at(0, false), 0);
     assert_eq!(send_at(1, true), 1);
@@ -275,7 +285,7 @@ fn congestion_discards_its_own_losses_and_keeps_one_for_each_confirmed_burst() {
     let record_losses = |lost_count, burst_count| {
         monitor.record_acknowledged(now, 10_000);
         monitor.record_report(LossReport { lost_count, burst_count, repaired_bytes: 0 });
-        monitor.get_estimate().count_parity(MAX_DATA_COUNT)
+        monitor.get_estimate().count_parity(MAX_DATA_COUNT, MTU)
     };
     assert_eq!(record_losses(300, 100), 18);
     monitor.confirm_estimate();
@@ -298,7 +308,7 @@ fn rounds_between_congestions_correct_an_estimate_that_is_too_low() {
         });
         monitor.confirm_estimate();
         monitor.record_congestion(now);
-        parity_counts.push(monitor.get_estimate().count_parity(MAX_DATA_COUNT));
+        parity_counts.push(monitor.get_estimate().count_parity(MAX_DATA_COUNT, MTU));
     }
     assert!(parity_counts[0] <= 2 && parity_counts[4] >= 7, "{parity_counts:?}");
 }
