@@ -46,7 +46,7 @@ pub struct MemorySocket {
 }
 
 #[derive(Debug)]
-struct WritablePoller;
+pub struct WritablePoller;
 
 impl UdpPoller for WritablePoller {
     fn poll_writable(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {

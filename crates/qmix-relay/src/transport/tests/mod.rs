@@ -1,6 +1,8 @@
-//! One connection with the production settings over an emulated path, on a paused clock.
+//! Connections with the production settings over emulated paths, on a paused clock.
 
 mod batches;
+mod mesh;
 mod pacing;
 mod path;
+mod pipeline;
 mod reordering;
