@@ -7,12 +7,13 @@ use std::time::Duration;
 use anyhow::Result;
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, State};
-use axum::http::StatusCode;
+use axum::http::{StatusCode, Uri};
 use axum::routing::get;
 use bytes::Bytes;
 use qmix_client::connection::Connection;
 use qmix_client::directory::{
-    DirectoryFile, DirectoryLoader, LoadError, RELAY_FILE_PATH, RELAY_VERSION_PATH,
+    CHUNKS_SUFFIX, DirectoryFile, DirectoryLoader, LoadError, MirrorFile, RELAY_FILE_PATH,
+    RELAY_VERSION_PATH,
 };
 use qmix_protocol::api::MemberStatus;
 use qmix_protocol::context::encode;
@@ -135,9 +136,11 @@ impl Gossip {
 }
 
 pub fn build_router(gossip: Arc<Gossip>) -> Router {
-    let get_file = async |State(gossip): State<Arc<Gossip>>| {
+    let get_file = async |State(gossip): State<Arc<Gossip>>, uri: Uri| {
         let file = gossip.loader.watch_file().borrow().clone();
-        file.map(|file| file.bytes).ok_or(StatusCode::NOT_FOUND)
+        let name = uri.path().strip_prefix(RELAY_FILE_PATH).and_then(MirrorFile::parse_suffix);
+        let content = || file?.get_mirror_files().0.get(&name?).cloned();
+        content().ok_or(StatusCode::NOT_FOUND)
     };
     let get_version = async |State(gossip): State<Arc<Gossip>>| encode(&gossip.get_version());
     let post_file = async |State(gossip): State<Arc<Gossip>>, bytes: Bytes| {
@@ -146,6 +149,7 @@ pub fn build_router(gossip: Arc<Gossip>) -> Router {
     };
     Router::new()
         .route(RELAY_FILE_PATH, get(get_file).post(post_file))
+        .route(&format!("{RELAY_FILE_PATH}{CHUNKS_SUFFIX}/{{name}}"), get(get_file))
         .route(RELAY_VERSION_PATH, get(get_version))
         .layer(DefaultBodyLimit::max(MAX_DIRECTORY_BYTES))
         .with_state(gossip)

@@ -42,6 +42,10 @@ pub use content::passphrase::{Passphrase, PassphraseError};
 pub use content::sealed::Fingerprint;
 pub use content::thread::Thread;
 pub use content::tip::{MAX_TEXT_BYTES, Tip, TipIdentifiers};
+pub use directory::chunks::{CHUNKS_SUFFIX, MirrorFile, MirrorFiles};
+pub use directory::download::{
+    DownloadError, MirrorAccess, download_directory, download_whole_file,
+};
 pub use directory::mirror::{MirrorScope, OpenError, OpenOptions};
 pub use entry_file::{EntryFileError, EntryName, decode_entry_file, encode_entry_file};
 pub use epoch::VerifiedEpoch;

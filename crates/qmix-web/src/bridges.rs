@@ -3,80 +3,178 @@
 //! A failure does not show whether the bridge or the member caused it. But faulty members affect all
 //! bridges alike, so the bridge with the fewest unanswered attempts is the best guess. Only an answer
 //! that the member has authenticated counts, since a bridge can forge anything else.
+//!
+//! The core expects an answer from one of any f+1 members, which a stalling bridge would prevent. So
+//! a slow handshake is repeated through another bridge before the core gives up on its member.
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use qmix_http::ConnectionError;
 use rand::seq::SliceRandom;
 
 use crate::socket_pool::SocketPool;
+
+/// Bounds the load that the hedges put on a slow member.
+const MAX_CONCURRENT_HANDSHAKES: usize = 3;
+/// The unanswered attempts that a bridge is charged when a later one reaches the same member first.
+const OVERTAKEN_PENALTY: u64 = 4;
+/// A bridge with this many consecutive unanswered requests is no hedge. It could otherwise win every
+/// handshake against a slow honest bridge, and then withhold the receipt.
+const MAX_HEDGE_REQUEST_STREAK: u64 = 4;
 
 pub struct Bridge {
     pub sockets: Rc<SocketPool>,
     /// The handshakes and requests that are running, have failed or were cancelled.
     unanswered_count: Cell<u64>,
+    /// The requests that have started since the last response.
+    request_streak: Cell<u64>,
 }
 
 impl Bridge {
-    pub fn record_attempt(&self) {
+    pub fn record_request(&self) {
         self.unanswered_count.update(|count| count + 1);
+        self.request_streak.update(|count| count + 1);
     }
 
-    /// Follows one [`Self::record_attempt`].
-    pub fn record_answer(&self) {
+    /// Follows one [`Self::record_request`].
+    pub fn record_response(&self) {
         self.unanswered_count.update(|count| count - 1);
+        self.request_streak.set(0);
     }
 }
 
-pub struct Bridges(Vec<Rc<Bridge>>);
+pub struct Bridges {
+    bridges: Vec<Rc<Bridge>>,
+    /// The time without an answer after which a handshake also starts through the next bridge.
+    hedge_delay: Duration,
+}
 
 impl Bridges {
     /// `urls` must not be empty.
-    pub fn new(urls: Vec<String>) -> Self {
-        let create_bridge =
-            |url| Rc::new(Bridge { sockets: SocketPool::new(url), unanswered_count: Cell::new(0) });
-        Self(urls.into_iter().map(create_bridge).collect())
+    pub fn new(urls: Vec<String>, hedge_delay: Duration) -> Self {
+        let create_bridge = |url| {
+            let (unanswered_count, request_streak) = Default::default();
+            Rc::new(Bridge { sockets: SocketPool::new(url), unanswered_count, request_streak })
+        };
+        Self { bridges: urls.into_iter().map(create_bridge).collect(), hedge_delay }
     }
 
     /// Returns all bridges, the best first, and equal ones in random order.
     pub fn rank_bridges(&self) -> Vec<Rc<Bridge>> {
-        let mut bridges = self.0.clone();
+        let mut bridges = self.bridges.clone();
         bridges.shuffle(&mut rand::rng());
         bridges.sort_by_key(|bridge| bridge.unanswered_count.get());
         bridges
     }
 
-    pub fn choose_bridge(&self) -> Rc<Bridge> {
-        self.rank_bridges().swap_remove(0)
+    /// Returns the first result of `run_handshake` that concerns the member.
+    /// [`ConnectionError::Connect`] means that the bridge itself was not reached.
+    pub async fn connect_member<T>(
+        &self,
+        run_handshake: impl AsyncFn(Rc<Bridge>) -> Result<T, ConnectionError>,
+        sleep: impl AsyncFn(Duration),
+    ) -> Result<T, ConnectionError> {
+        let (mut started, mut handshakes) = (Vec::<Rc<Bridge>>::new(), FuturesUnordered::new());
+        let (run_handshake, mut last_error) = (&run_handshake, None);
+        loop {
+            let is_candidate = |bridge: &Rc<Bridge>| {
+                !started.iter().any(|other| Rc::ptr_eq(other, bridge))
+                    && (handshakes.is_empty()
+                        || bridge.request_streak.get() < MAX_HEDGE_REQUEST_STREAK)
+            };
+            if handshakes.len() < MAX_CONCURRENT_HANDSHAKES
+                && let Some(bridge) = self.rank_bridges().into_iter().find(is_candidate)
+            {
+                bridge.unanswered_count.update(|count| count + 1);
+                let index = started.len();
+                started.push(bridge.clone());
+                handshakes.push(async move { (index, run_handshake(bridge).await) });
+            }
+            let outcome = tokio::select! {
+                biased;
+                outcome = handshakes.next() => outcome,
+                () = sleep(self.hedge_delay) => continue,
+            };
+            match outcome {
+                None => return Err(last_error.expect("a handshake has failed")),
+                Some((_, Err(error @ ConnectionError::Connect { .. }))) => last_error = Some(error),
+                Some((_, Err(error))) => return Err(error),
+                Some((index, Ok(connection))) => {
+                    started[index].unanswered_count.update(|count| count - 1);
+                    for bridge in &started[..index] {
+                        bridge.unanswered_count.update(|count| count + OVERTAKEN_PENALTY);
+                    }
+                    return Ok(connection);
+                }
+            }
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::future::pending;
+    use std::io;
+
+    use tokio::time::{Instant, sleep};
+
     use super::*;
 
-    /// Returns how many of 700 connections use the bridge that answers handshakes and no request.
-    fn count_lying_choices(dead_member_count: usize) -> usize {
-        let bridges = Bridges::new(vec!["honest".into(), "lying".into()]);
-        let connect = |index: &usize| {
-            let (bridge, is_member_alive) =
-                (bridges.choose_bridge(), index % 7 >= dead_member_count);
-            bridge.record_attempt();
-            if is_member_alive {
-                bridge.record_answer();
-                bridge.record_attempt();
-                if bridge.sockets.bridge_url == "honest" {
-                    bridge.record_answer();
-                }
+    const HEDGE_DELAY: Duration = Duration::from_secs(2);
+
+    /// Posts through bridges that behave as their names say. Returns whether a receipt arrived.
+    async fn post_packet(bridges: &Bridges, is_member_alive: bool) -> bool {
+        let run_handshake = async |bridge: Rc<Bridge>| {
+            let (address, cause) = (String::new(), io::Error::other("closed"));
+            match bridge.sockets.bridge_url.as_str() {
+                "dead" => return Err(ConnectionError::Connect { address, cause }),
+                "stalling" => pending().await,
+                "slow" => sleep(2 * HEDGE_DELAY).await,
+                _ => {}
             }
-            bridge.sockets.bridge_url == "lying"
+            is_member_alive.then_some(bridge).ok_or(ConnectionError::Handshake { address, cause })
         };
-        (0..700).filter(connect).count()
+        let Ok(bridge) = bridges.connect_member(run_handshake, sleep).await else { return false };
+        bridge.record_request();
+        (bridge.sockets.bridge_url != "withholding").then(|| bridge.record_response()).is_some()
     }
 
-    #[test]
-    fn lying_bridge_causes_at_most_one_more_failure_than_dead_members() {
-        assert_eq!(count_lying_choices(0), 1);
-        assert!(count_lying_choices(2) <= 201);
+    fn create_bridges(names: &[&str]) -> Bridges {
+        Bridges::new(names.iter().map(|&name| name.into()).collect(), HEDGE_DELAY)
+    }
+
+    /// Returns how many of 700 posts get a receipt, and the longest time that one takes.
+    async fn post_packets(names: &[&str], dead_member_count: usize) -> (usize, Duration) {
+        let (bridges, mut receipt_count, mut max_duration) =
+            (create_bridges(names), 0, Duration::ZERO);
+        for index in 0..700 {
+            let start_instant = Instant::now();
+            receipt_count +=
+                usize::from(post_packet(&bridges, index % 7 >= dead_member_count).await);
+            max_duration = max_duration.max(start_instant.elapsed());
+        }
+        (receipt_count, max_duration)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn lying_bridge_causes_at_most_one_more_failure_than_dead_members() {
+        assert_eq!(post_packets(&["honest", "withholding"], 0).await.0, 699);
+        assert!(post_packets(&["honest", "withholding"], 2).await.0 >= 700 - 200 - 201);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn dead_and_stalling_bridges_cost_no_post_and_one_hedge_delay_each() {
+        let names = ["stalling", "dead", "stalling", "dead", "honest"];
+        assert_eq!(post_packets(&names, 2).await, (500, 2 * HEDGE_DELAY));
+        assert!(!post_packet(&create_bridges(&["dead", "dead"]), true).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn fast_lying_bridge_does_not_displace_a_slow_honest_one() {
+        assert!(post_packets(&["slow", "withholding"], 0).await.0 >= 690);
     }
 }

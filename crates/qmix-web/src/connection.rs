@@ -10,45 +10,9 @@ use hyper_util::rt::TokioIo;
 use qmix_http::{ConnectionError, RequestSender, receive_health_list, send_request, start_tls};
 use qmix_protocol::directory::RelayDescriptor;
 use qmix_source_core::{HealthList, HealthQuery, MemberRequest};
-use tokio::io::DuplexStream;
 use wasm_bindgen_futures::spawn_local;
 
 use crate::bridges::Bridge;
-
-/// A stream of bytes that the bridge can read and change. Dropping it closes it.
-pub struct Socket {
-    bridge: Rc<Bridge>,
-    stream: DuplexStream,
-}
-
-impl Socket {
-    pub async fn open(
-        bridge: Rc<Bridge>,
-        relay: &RelayDescriptor,
-        is_urgent: bool,
-    ) -> Result<Self, ConnectionError> {
-        bridge.record_attempt();
-        let address = &relay.public_address;
-        let stream = (bridge.sockets.connect(address, is_urgent).await)
-            .map_err(|cause| ConnectionError::Connect { address: address.clone(), cause })?;
-        Ok(Self { bridge, stream })
-    }
-
-    pub async fn run_handshake(
-        self,
-        relay: &RelayDescriptor,
-        health_query: Option<HealthQuery>,
-    ) -> Result<(Connection, HealthList), ConnectionError> {
-        let Self { bridge, stream } = self;
-        let mut stream = start_tls(stream, relay, health_query).await?;
-        let health_list = receive_health_list(&mut stream, relay).await?;
-        bridge.record_answer();
-        let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
-        let (task, task_handle) = connection.remote_handle();
-        spawn_local(task);
-        Ok((Connection { bridge, sender, _task_handle: task_handle }, health_list))
-    }
-}
 
 /// Dropping it closes it.
 pub struct Connection {
@@ -58,12 +22,30 @@ pub struct Connection {
 }
 
 impl Connection {
+    /// With `is_urgent`, it gets a WebSocket before the connections that wait already.
+    pub async fn open(
+        bridge: Rc<Bridge>,
+        relay: &RelayDescriptor,
+        health_query: Option<HealthQuery>,
+        is_urgent: bool,
+    ) -> Result<(Self, HealthList), ConnectionError> {
+        let address = &relay.public_address;
+        let stream = (bridge.sockets.connect(address, is_urgent).await)
+            .map_err(|cause| ConnectionError::Connect { address: address.clone(), cause })?;
+        let mut stream = start_tls(stream, relay, health_query).await?;
+        let health_list = receive_health_list(&mut stream, relay).await?;
+        let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
+        let (task, task_handle) = connection.remote_handle();
+        spawn_local(task);
+        Ok((Self { bridge, sender, _task_handle: task_handle }, health_list))
+    }
+
     pub async fn send_request(&mut self, request: MemberRequest) -> Result<Bytes, ConnectionError> {
         let (path, max_bytes) = (request.format_path(), request.get_max_response_bytes());
-        self.bridge.record_attempt();
+        self.bridge.record_request();
         let result = send_request(&mut self.sender, &path, request.encode_body(), max_bytes).await;
         if let Ok(_) | Err(ConnectionError::Status { .. }) = result {
-            self.bridge.record_answer();
+            self.bridge.record_response();
         }
         result
     }

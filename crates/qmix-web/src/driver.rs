@@ -20,7 +20,7 @@ use web_time::Instant;
 
 use crate::bridges::Bridges;
 use crate::computation::{find_nonce, get_unix_time};
-use crate::connection::{Connection, Socket};
+use crate::connection::Connection;
 use crate::mirror::Mirror;
 use crate::outbox::Outbox;
 
@@ -72,8 +72,8 @@ impl Driver {
 
     /// `main_entry` is the entry for which the task was created, if any.
     pub async fn run_task<T>(&self, task: Task<T>, main_entry: Option<EntryName>) -> T {
-        let (sockets, connections, cover_entry) = Default::default();
-        let resources = Resources { driver: self, sockets, connections, main_entry, cover_entry };
+        let (connections, cover_entry) = Default::default();
+        let resources = Resources { driver: self, connections, main_entry, cover_entry };
         task.run(&resources, pending(), pending()).await
     }
 }
@@ -81,7 +81,6 @@ impl Driver {
 /// What one task has open. An operation takes its connection out, so cancelling it closes that.
 struct Resources<'a> {
     driver: &'a Driver,
-    sockets: RefCell<HashMap<ConnectionId, Socket>>,
     connections: RefCell<HashMap<ConnectionId, Connection>>,
     main_entry: Option<EntryName>,
     cover_entry: Cell<EntryName>,
@@ -97,16 +96,14 @@ impl Executor for Resources<'_> {
     }
 
     fn close_connection(&self, id: ConnectionId) {
-        self.sockets.borrow_mut().remove(&id);
         self.connections.borrow_mut().remove(&id);
     }
 
     async fn execute(&self, operation: Operation) -> Event {
         let Driver { mirror, outbox, .. } = self.driver;
         match operation {
-            Operation::Connect { connection, relay, responder } => {
-                responder.complete(self.connect(connection, &relay).await)
-            }
+            // Only the handshake shows which bridge reaches the relay.
+            Operation::Connect { responder, .. } => responder.complete(Ok(())),
             Operation::Handshake { connection, relay, health_query, responder } => {
                 responder.complete(self.run_handshake(connection, &relay, health_query).await)
             }
@@ -119,7 +116,7 @@ impl Executor for Resources<'_> {
                 responder.complete(())
             }
             Operation::ImportDirectory { bytes, responder, .. } => {
-                mirror.import_file(&bytes).await;
+                mirror.import_file(bytes).await;
                 responder.complete(())
             }
             Operation::ReadDirectory(responder) => responder.complete(Some(mirror.get_directory())),
@@ -148,26 +145,16 @@ impl Executor for Resources<'_> {
 }
 
 impl Resources<'_> {
-    async fn connect(
-        &self,
-        id: ConnectionId,
-        relay: &RelayDescriptor,
-    ) -> Result<(), TransportError> {
-        // A slot's packet, tip or cover, goes before queries.
-        let is_urgent = self.main_entry.is_some();
-        let socket = Socket::open(self.driver.bridges.choose_bridge(), relay, is_urgent).await?;
-        self.sockets.borrow_mut().insert(id, socket);
-        Ok(())
-    }
-
     async fn run_handshake(
         &self,
         id: ConnectionId,
         relay: &RelayDescriptor,
         health_query: Option<HealthQuery>,
     ) -> Result<HealthList, TransportError> {
-        let socket = self.sockets.borrow_mut().remove(&id).expect("`Connect` has succeeded");
-        let (connection, health_list) = socket.run_handshake(relay, health_query).await?;
+        // A slot's packet, tip or cover, goes before queries.
+        let is_urgent = self.main_entry.is_some();
+        let open = async |bridge| Connection::open(bridge, relay, health_query, is_urgent).await;
+        let (connection, health_list) = self.driver.bridges.connect_member(open, sleep).await?;
         self.connections.borrow_mut().insert(id, connection);
         Ok(health_list)
     }

@@ -21,6 +21,7 @@ use axum::body::to_bytes;
 use axum::http::Request;
 use axum::http::header::CONTENT_TYPE;
 use qmix_source_api::{PageState, build_router};
+use qmix_source_core::Timing;
 use send_wrapper::SendWrapper;
 use serde_json::json;
 use tower::ServiceExt;
@@ -32,7 +33,7 @@ use bridges::Bridges;
 use driver::{Driver, create_rng};
 use mirror::Mirror;
 use outbox::{Outbox, Storage};
-use scheduler::Scheduler;
+use scheduler::{BRIDGE_TIMING, Scheduler};
 
 #[wasm_bindgen]
 pub struct Source {
@@ -50,10 +51,11 @@ impl Source {
         is_onion: bool,
         storage: Storage,
     ) -> Result<Source, JsError> {
-        let bridges = Rc::new(Bridges::new(bridge_urls));
+        let timing = if is_onion { Timing::PROXIED } else { BRIDGE_TIMING };
+        let bridges = Rc::new(Bridges::new(bridge_urls, timing.health_hedge_delay * 2 / 3));
         let authorities = serde_json::from_str(&authorities)?;
         let mirror =
-            Mirror::open(authorities, &directory, bridges.clone(), storage.clone()).await?;
+            Mirror::open(authorities, directory.into(), bridges.clone(), storage.clone()).await?;
         let outbox = Outbox::new(storage, mirror.get_directory().network);
         let scheduler = Scheduler::open(Driver::new(bridges, mirror, outbox), is_onion).await?;
         spawn_local(scheduler.clone().run());

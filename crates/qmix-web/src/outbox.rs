@@ -33,6 +33,12 @@ extern "C" {
         version: u64,
         file: Vec<u8>,
     ) -> Result<(), JsValue>;
+
+    #[wasm_bindgen(method, catch, js_name = readPrefix)]
+    pub async fn read_prefix(this: &Storage) -> Result<JsValue, JsValue>;
+
+    #[wasm_bindgen(method, js_name = writePrefix)]
+    pub fn write_prefix(this: &Storage, prefix: Vec<u8>);
 }
 
 pub struct Outbox {

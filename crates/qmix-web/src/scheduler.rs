@@ -19,7 +19,7 @@ use crate::driver::{Driver, create_rng};
 
 /// A WebSocket takes three round trips to the bridge before TLS begins, and the browser may use Tor
 /// without the page's knowledge.
-const BRIDGE_TIMING: Timing = Timing {
+pub const BRIDGE_TIMING: Timing = Timing {
     health_hedge_delay: Duration::from_secs(3),
     health_timeout: Duration::from_secs(20),
     hedge_budget: Duration::from_secs(6),

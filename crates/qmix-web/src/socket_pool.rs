@@ -44,14 +44,8 @@ impl SocketPool {
         Rc::new(Self { bridge_url, idle_sockets, waiters, is_opening })
     }
 
-    /// Opens a WebSocket that does not belong to the pool.
-    pub async fn open_socket(&self, path: &str) -> Option<WsStream> {
-        let connect = WsMeta::connect(format!("{}{path}", self.bridge_url), None);
-        Some(run_with_timeout(STEP_TIMEOUT, connect).await?.ok()?.1)
-    }
-
-    /// Returns a TCP connection to `address`, which ends when it is dropped. With `is_urgent`, it gets
-    /// a socket before the connections that wait already.
+    /// Returns a connection to `address`, or to a file of the directory. Dropping it ends it. With `is_urgent`,
+    /// it gets a socket before the connections that wait already.
     pub async fn connect(
         self: &Rc<Self>,
         address: &str,
@@ -90,9 +84,12 @@ impl SocketPool {
         while self.waiters.borrow().iter().any(|waiter| !waiter.is_closed()) {
             let duration = Duration::from_secs_f64(rand::random_range(REUSE_SECONDS));
             let expiry_instant = Instant::now() + duration;
-            match self.open_socket("/connect").await {
-                Some(stream) => self.return_socket(PooledSocket { stream, expiry_instant }),
-                None => self.waiters.borrow_mut().clear(),
+            let connect = WsMeta::connect(format!("{}/connect", self.bridge_url), None);
+            match run_with_timeout(STEP_TIMEOUT, connect).await {
+                Some(Ok((_, stream))) => {
+                    self.return_socket(PooledSocket { stream, expiry_instant })
+                }
+                _ => self.waiters.borrow_mut().clear(),
             }
         }
         self.is_opening.set(false);

@@ -14,9 +14,11 @@ use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use percent_encoding::percent_decode_str;
+use qmix_source_core::DownloadError;
 use rustls::client::Resumption;
 use rustls::{ClientConfig, RootCertStore};
 use tokio::net::TcpStream;
+use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout_at};
 use tower::util::BoxCloneSyncService;
 use url::Url;
@@ -91,7 +93,7 @@ impl MirrorClient {
         &self,
         url: &str,
         mut append_chunk: impl FnMut(&[u8], Option<u64>) -> bool,
-    ) -> Result<bool, String> {
+    ) -> Result<bool, DownloadError> {
         let deadline = Instant::now() + DOWNLOAD_TIMEOUT;
         let mut request = Request::get(url);
         if let Some(authorization) = &self.authorization {
@@ -103,11 +105,11 @@ impl MirrorClient {
         let status = response.status();
         if status.is_redirection() {
             // The mirror could send each client to a host of its choice, with an identifying URL.
-            return Err(format!(
+            return Err(DownloadError::Missing(format!(
                 "status {status}: redirects are not followed; configure the final URL"
-            ));
+            )));
         } else if !status.is_success() {
-            return Err(format!("status {status}"));
+            return Err(DownloadError::Missing(format!("status {status}")));
         }
         let mut body: Incoming = response.into_body();
         while let Some(frame) = self.wait_for_progress(deadline, body.frame()).await? {
@@ -123,10 +125,14 @@ impl MirrorClient {
         &self,
         deadline: Instant,
         step: impl Future<Output = T>,
-    ) -> Result<T, String> {
+    ) -> Result<T, DownloadError> {
         let result = timeout_at(deadline.min(Instant::now() + self.stall_timeout), step).await;
-        result.map_err(|_| "the download timed out".into())
+        result.map_err(build_timeout_error)
     }
+}
+
+pub(super) fn build_timeout_error(_: Elapsed) -> DownloadError {
+    DownloadError::Failed("the download timed out".into())
 }
 
 fn build_tls_config(url: &Url) -> ClientConfig {
@@ -148,11 +154,11 @@ fn build_tls_config(url: &Url) -> ClientConfig {
     config
 }
 
-/// Returns the messages of `error` and of all its sources.
-fn describe_error(error: impl std::error::Error) -> String {
+/// Joins the messages of `error` and of all its sources.
+fn describe_error(error: impl std::error::Error) -> DownloadError {
     let error: &dyn std::error::Error = &error;
     let chain = std::iter::successors(Some(error), |error| error.source());
-    chain.map(ToString::to_string).collect::<Vec<_>>().join(": ")
+    DownloadError::Failed(chain.map(ToString::to_string).collect::<Vec<_>>().join(": "))
 }
 
 #[cfg(test)]

@@ -5,20 +5,27 @@ mod hedging;
 pub(crate) mod mirror_client;
 
 use std::fmt::Display;
-use std::sync::{Arc, Mutex};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
 use qmix_crypto::Digest;
 use qmix_protocol::directory::{Directory, DirectoryError, MAX_DIRECTORY_BYTES, SignedDirectory};
-pub use qmix_source_core::{RELAY_FILE_PATH, RELAY_VERSION_PATH};
+pub use qmix_source_core::{
+    CHUNKS_SUFFIX, MirrorFile, MirrorFiles, RELAY_FILE_PATH, RELAY_VERSION_PATH,
+};
+use qmix_source_core::{DownloadError, download_directory, download_whole_file};
 use tokio::sync::watch;
+use tokio::time::timeout;
+use url::Url;
 
 use crate::config::{ClientConfig, DirectoryLocation};
 use crate::files::{FileError, read_bytes, write_public_file};
-use download::download_with_progress;
+use download::{HttpMirror, write_prefix};
 use hedging::{HedgedDownloads, SharedProgress};
+use mirror_client::{DOWNLOAD_TIMEOUT, build_timeout_error};
 
 /// Time after which another mirror is asked. Several fit in the time for which a source waits.
 const DIRECT_HEDGE_DELAY: Duration = Duration::from_secs(1);
@@ -54,6 +61,13 @@ pub struct DirectoryFile {
     pub bytes: Bytes,
     /// The digest that the authorities signed.
     pub digest: Digest,
+    mirror_files: Arc<OnceLock<MirrorFiles>>,
+}
+
+impl DirectoryFile {
+    pub fn get_mirror_files(&self) -> &MirrorFiles {
+        self.mirror_files.get_or_init(|| MirrorFiles::new(&self.bytes))
+    }
 }
 
 /// Follows the published directory and never returns an older version than before.
@@ -63,11 +77,19 @@ pub struct DirectoryLoader {
     newest: watch::Sender<Option<DirectoryFile>>,
     /// Keeps an older version from replacing a newer one in the cache.
     cache_lock: Mutex<()>,
+    uses_chunks: bool,
 }
 
 impl DirectoryLoader {
     pub fn new(config: ClientConfig) -> Self {
-        Self { config, newest: watch::Sender::new(None), cache_lock: Mutex::default() }
+        let (newest, cache_lock) = (watch::Sender::new(None), Mutex::default());
+        Self { config, newest, cache_lock, uses_chunks: false }
+    }
+
+    /// Like [`Self::new`], but it resumes downloads, and fetches only the chunks that have changed.
+    /// Other programs read the whole file, so that a mirror's outdated index cannot stop a publication.
+    pub fn for_source(config: ClientConfig) -> Self {
+        Self { uses_chunks: true, ..Self::new(config) }
     }
 
     /// Fetches and verifies the directory. If every mirror is down, or serves a rollback or an
@@ -127,13 +149,35 @@ impl DirectoryLoader {
         let bytes = match location {
             DirectoryLocation::Path(path) => Some(read_bytes(path, MAX_DIRECTORY_BYTES)?),
             DirectoryLocation::Url(url) => {
-                let (proxy, known) = (self.config.proxy.as_deref(), self.get_directory());
-                let result = download_with_progress(url, proxy, known.as_deref(), progress).await;
-                result.map_err(|cause| LoadError::Download { url: url.to_string(), cause })?
+                let result = self.download_file(url, progress).await;
+                let url = url.to_string();
+                result.map_err(|cause| LoadError::Download { url, cause: cause.to_string() })?
             }
         };
         let bytes = bytes.filter(|bytes| cached_bytes != Some(bytes));
         bytes.map_or(Ok(()), |bytes| self.import_file(&bytes, location))
+    }
+
+    async fn download_file(
+        &self,
+        url: &Url,
+        progress: SharedProgress,
+    ) -> Result<Option<Vec<u8>>, DownloadError> {
+        let mirror =
+            HttpMirror::new(url, self.config.proxy.as_deref(), self.get_prefix_path(), progress);
+        let known_file = self.newest.borrow().as_ref().map(|known| known.bytes.clone());
+        let known_file = known_file.unwrap_or_default();
+        if !self.uses_chunks {
+            return download_whole_file(&mirror, &known_file).await;
+        }
+        let download = timeout(DOWNLOAD_TIMEOUT, download_directory(&mirror, &known_file));
+        download.await.map_err(build_timeout_error)?
+    }
+
+    /// Returns the file that holds the start of an interrupted download.
+    fn get_prefix_path(&self) -> Option<PathBuf> {
+        let cache = self.config.cache.as_ref().filter(|_| self.uses_chunks)?;
+        Some(cache.with_added_extension("partial"))
     }
 
     /// Like [`Self::load`], but logs the warning instead of returning it.
@@ -153,6 +197,9 @@ impl DirectoryLoader {
         // Another process may have cached a newer version.
         self.read_cache();
         self.accept_file(file).map_err(build_error)?;
+        if let Some(path) = self.get_prefix_path() {
+            write_prefix(&path, &[]);
+        }
         self.config.cache.as_ref().map_or(Ok(()), |path| Ok(write_public_file(path, bytes)?))
     }
 
@@ -193,7 +240,7 @@ impl DirectoryLoader {
         signed.remove_foreign_signatures(&self.config.authorities);
         let (bytes, digest) = (signed.encode().into(), signed.compute_digest());
         let directory = Arc::new(signed.verify(&self.config.authorities)?);
-        Ok(DirectoryFile { directory, bytes, digest })
+        Ok(DirectoryFile { directory, bytes, digest, mirror_files: Arc::default() })
     }
 
     fn accept_file(&self, file: DirectoryFile) -> Result<(), DirectoryError> {

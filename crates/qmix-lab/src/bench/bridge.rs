@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
 use clap::Args;
 use futures_util::{SinkExt, StreamExt, TryStreamExt, stream};
 use qmix::bridge::{Forwarder, Limits, Routes};
@@ -34,9 +33,12 @@ pub(super) struct BridgeArguments {
     /// Write the JSON report to this file
     #[arg(long, value_name = "FILE")]
     report: PathBuf,
-    /// Packets to forward, each on a new WebSocket, although a page reuses them
-    #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(1..))]
+    /// Packets to forward
+    #[arg(long, default_value_t = 60_000, value_parser = clap::value_parser!(u32).range(1..))]
     packets: u32,
+    /// Packets on each WebSocket; an open page sends about 20, and 1 is the worst case
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..=256))]
+    packets_per_socket: u32,
     /// Connections that are open at the same time
     #[arg(long, default_value_t = 1_000, value_parser = clap::value_parser!(u16).range(1..=10_000))]
     connections: u16,
@@ -45,6 +47,7 @@ pub(super) struct BridgeArguments {
 #[derive(Serialize)]
 struct BridgeReport {
     packet_count: u32,
+    packets_per_socket: u32,
     connection_count: u16,
     packets_per_second: f64,
     /// The time of the bridge's only thread, in user space and in the kernel.
@@ -61,7 +64,7 @@ pub(super) fn run_bridge_benchmark(arguments: &BridgeArguments) -> Result<()> {
     runtime.spawn(answer_connections(relay));
 
     let relay_addresses = [relay_address.to_string()].into();
-    let routes = watch::channel(Routes { relay_addresses, directory_file: Bytes::new() }).1;
+    let routes = watch::channel(Routes { relay_addresses, directory_files: Default::default() }).1;
     let forwarder = Arc::new(Forwarder { routes, proxy: None, limits });
     let (stop_sender, stop_receiver) = oneshot::channel::<()>();
     let bridge = std::thread::spawn(move || {
@@ -71,8 +74,11 @@ pub(super) fn run_bridge_benchmark(arguments: &BridgeArguments) -> Result<()> {
     });
 
     let start = Instant::now();
-    let posts = stream::iter(0..arguments.packets)
-        .map(|_| async { tokio::spawn(post_packet(address.clone(), relay_address)).await? });
+    let first_indexes = (0..arguments.packets).step_by(arguments.packets_per_socket as usize);
+    let posts = stream::iter(first_indexes).map(async |first_index| {
+        let count = arguments.packets_per_socket.min(arguments.packets - first_index);
+        tokio::spawn(post_packets(address.clone(), relay_address, count)).await?
+    });
     runtime.block_on(posts.buffer_unordered(arguments.connections.into()).try_collect::<()>())?;
     let packet_count = f64::from(arguments.packets);
     let packets_per_second = packet_count / start.elapsed().as_secs_f64();
@@ -82,6 +88,7 @@ pub(super) fn run_bridge_benchmark(arguments: &BridgeArguments) -> Result<()> {
     println!("one thread: {packets_per_second:.0} packets/s, {microseconds:.0} µs per packet");
     let report = BridgeReport {
         packet_count: arguments.packets,
+        packets_per_socket: arguments.packets_per_socket,
         connection_count: arguments.connections,
         packets_per_second,
         cpu_microseconds_per_packet: microseconds,
@@ -107,17 +114,24 @@ async fn answer_requests(mut stream: TcpStream) -> Result<()> {
     Ok(())
 }
 
-async fn post_packet(bridge: String, relay: SocketAddr) -> Result<()> {
+async fn post_packets(bridge: String, relay: SocketAddr, packet_count: u32) -> Result<()> {
     let url = format!("ws://{bridge}/connect");
     let (mut socket, _) = client_async(url, connect_tcp(&bridge, None).await?).await?;
-    socket.send(Message::text(relay.to_string())).await?;
-    for (request_length, response_length) in EXCHANGES {
-        let (byte, mut response) = (rand::random::<u8>(), Vec::new());
-        socket.send(Message::binary(vec![byte; request_length])).await?;
-        while response.len() < response_length {
-            response.extend(socket.next().await.context("the bridge closed early")??.into_data());
+    for _ in 0..packet_count {
+        socket.send(Message::text(relay.to_string())).await?;
+        for (request_length, response_length) in EXCHANGES {
+            let (byte, mut response) = (rand::random::<u8>(), Vec::new());
+            socket.send(Message::binary(vec![byte; request_length])).await?;
+            while response.len() < response_length {
+                let message = socket.next().await.context("the bridge closed early")??;
+                ensure!(message.is_binary(), "the bridge ended a connection early");
+                response.extend(message.into_data());
+            }
+            ensure!(response == vec![byte; response_length], "the bridge altered a response");
         }
-        ensure!(response == vec![byte; response_length], "the bridge altered a response");
+        socket.send(Message::text("")).await?;
+        let message = socket.next().await.context("the bridge closed early")??;
+        ensure!(message == Message::text(""), "the bridge did not confirm a connection's end");
     }
     socket.close(None).await?;
     while let Some(Ok(_)) = socket.next().await {}

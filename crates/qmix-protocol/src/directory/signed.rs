@@ -92,6 +92,11 @@ impl SignedDirectory {
         bytes
     }
 
+    /// Returns the offset of the signatures in the file. Anyone can change the bytes from there on.
+    pub fn get_signed_length(&self) -> usize {
+        MAGIC.len() + 1 + self.body.len()
+    }
+
     /// Returns the content without checking any signature, for an authority to review.
     pub fn get_unverified(&self) -> &Directory {
         &self.directory

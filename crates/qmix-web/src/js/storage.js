@@ -6,6 +6,8 @@
 
 const STORE_NAME = "records";
 const DIRECTORY_KEY = "directory";
+/** The start of an interrupted download of the directory. */
+const PREFIX_KEY = "prefix";
 
 /** @template T @param {IDBRequest<T>} request @returns {Promise<T>} */
 const awaitRequest = (request) => new Promise((resolve, reject) => {
@@ -30,7 +32,7 @@ export class Storage {
   /** Returns a JSON object with each entry's text by its name. */
   claimEntries() {
     return this.#runTransaction(async (store) => {
-      const entries = (await awaitRequest(store.getAll())).filter(({ name }) => name !== DIRECTORY_KEY);
+      const entries = (await awaitRequest(store.getAll())).filter(({ name }) => ![DIRECTORY_KEY, PREFIX_KEY].includes(name));
       for (const entry of entries) store.put({ ...entry, owner: this.#owner });
       this.#ownedNames = new Set(entries.map(({ name }) => name));
       return JSON.stringify(Object.fromEntries(entries.map(({ name, text }) => [name, text])));
@@ -62,6 +64,16 @@ export class Storage {
       const stored = await awaitRequest(store.get(DIRECTORY_KEY));
       if (!(stored?.version >= version)) store.put({ name: DIRECTORY_KEY, version, file });
     });
+  }
+
+  /** @returns {Promise<Uint8Array | undefined>} */
+  readPrefix() {
+    return this.#runTransaction(async (store) => (await awaitRequest(store.get(PREFIX_KEY)))?.file);
+  }
+
+  /** Returns at once, and ignores a failure, which only makes a download longer. @param {Uint8Array} file */
+  writePrefix(file) {
+    this.#runTransaction(async (store) => (file.length > 0 ? store.put({ name: PREFIX_KEY, file }) : store.delete(PREFIX_KEY))).catch(() => null);
   }
 
   /**

@@ -6,6 +6,7 @@ mod cascades;
 mod descriptor;
 mod drain;
 mod mailboxes;
+mod mirror_files;
 mod newsroom_list;
 mod public_versions;
 mod retirement;
@@ -25,6 +26,7 @@ pub use mailboxes::{
     add_mailbox, add_mailboxes, close_mailbox, import_mailboxes, replace_mailbox_key,
     retire_mailbox,
 };
+pub use mirror_files::write_mirror_files;
 pub use newsroom_list::{Newsroom, normalize_name, parse_newsroom_list, read_newsroom_list};
 pub use public_versions::{has_conflicting_version, import_from_mirrors, import_public_versions};
 pub use retirement::check_mailbox_is_fetched;

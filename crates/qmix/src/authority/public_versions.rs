@@ -29,7 +29,10 @@ const CONCURRENT_DOWNLOAD_COUNT: usize = 8;
 
 /// Archives a newer version that a mirror has.
 pub async fn import_from_mirrors(workspace: &mut Workspace) -> Result<()> {
-    let (proxy, published) = (workspace.config.proxy.as_deref(), workspace.published.as_ref());
+    let proxy = workspace.config.proxy.as_deref();
+    let published =
+        workspace.get_published_path().map(|path| read_bytes(&path, MAX_DIRECTORY_BYTES));
+    let published = &published.transpose()?.unwrap_or_default();
     let fetch_file = async |location: &DirectoryLocation| match location {
         DirectoryLocation::Url(url) => {
             timeout(DOWNLOAD_TIMEOUT, download_file(url, proxy, published)).await.ok()?.ok()?

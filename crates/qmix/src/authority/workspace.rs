@@ -24,6 +24,7 @@ use qmix_protocol::directory::{
 
 use super::cascades::check_removals;
 use super::mailboxes::check_new_names;
+use super::mirror_files::write_mirror_files;
 use super::succession::{check_succession, pin_authority_set};
 use crate::errln;
 
@@ -358,10 +359,8 @@ impl Workspace {
             .last()
             .context("there is nothing to publish; run `qmix authority build`")?;
         self.discard_draft()?;
-        write_public_file(
-            output,
-            &read_bytes(&self.get_version_path(version), MAX_DIRECTORY_BYTES)?,
-        )?;
+        let file = read_bytes(&self.get_version_path(version), MAX_DIRECTORY_BYTES)?;
+        write_mirror_files(output, file.into())?;
         let set = self.get_authority_set();
         if set != self.config.authorities.to_set() {
             pin_authority_set(&self.path.join(CONFIG_FILE), &set)?;

@@ -8,6 +8,7 @@ use anyhow::{Context, bail, ensure};
 use bytes::{Bytes, BytesMut};
 use futures_util::{SinkExt, Stream, StreamExt};
 use qmix_client::connection::connect_tcp;
+use qmix_client::directory::{MirrorFile, MirrorFiles};
 use qmix_relay::accept_connections;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -28,10 +29,13 @@ const INITIAL_BUFFER_BYTES: usize = 4 << 10;
 /// The size of the largest WebSocket frame header, with which even an empty message is charged.
 const FRAME_HEADER_BYTES: usize = 14;
 
+/// In place of an address, it starts the name of a [`MirrorFile`]. No address has a slash.
+const DIRECTORY_PATH: &str = "/directory";
+
 /// What clients may ask for.
 pub struct Routes {
     pub relay_addresses: HashSet<String>,
-    pub directory_file: Bytes,
+    pub directory_files: MirrorFiles,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -63,11 +67,6 @@ impl Limits {
     }
 }
 
-enum Target {
-    Relays,
-    Directory(Bytes),
-}
-
 pub struct Forwarder {
     pub routes: watch::Receiver<Routes>,
     /// The SOCKS5 proxy for the connections to relays.
@@ -96,46 +95,14 @@ impl Forwarder {
 
     async fn serve_connection(&self, stream: TcpStream) -> anyhow::Result<()> {
         let step_timeout = self.limits.step_timeout;
-        let (mut socket, target) = timeout(step_timeout, self.accept_websocket(stream)).await??;
-        match target {
-            Target::Relays => drop(self.forward_connections(&mut socket).await),
-            Target::Directory(file) => {
-                for chunk in file.chunks(MAX_MESSAGE_BYTES) {
-                    socket.send(Message::Binary(file.slice_ref(chunk))).await?;
-                }
-            }
-        }
+        let mut socket = timeout(step_timeout, accept_websocket(stream)).await??;
+        drop(self.forward_connections(&mut socket).await);
         // Closing a TCP socket with unread input would discard the output that is still queued.
         let close = async {
             drop(SinkExt::close(&mut socket).await);
             while let Some(Ok(_)) = socket.next().await {}
         };
         Ok(timeout(step_timeout, close).await?)
-    }
-
-    async fn accept_websocket(&self, stream: TcpStream) -> anyhow::Result<(WebSocket, Target)> {
-        let config = WebSocketConfig::default()
-            .read_buffer_size(INITIAL_BUFFER_BYTES)
-            .write_buffer_size(0)
-            .max_write_buffer_size(2 * MAX_MESSAGE_BYTES)
-            .max_frame_size(Some(MAX_MESSAGE_BYTES))
-            .max_message_size(Some(MAX_MESSAGE_BYTES));
-        let mut target = None;
-        let check_request = |request: &Request, response| {
-            target = Some(self.find_target(request.uri().path()).ok_or_else(build_refusal)?);
-            Ok(response)
-        };
-        let socket = accept_hdr_async_with_config(stream, check_request, Some(config)).await?;
-        Ok((socket, target.expect("the handshake succeeds only with a target")))
-    }
-
-    /// Ignores the start of `path`, which a reverse proxy may keep.
-    fn find_target(&self, path: &str) -> Option<Target> {
-        match path.rsplit_once('/')?.1 {
-            "connect" => Some(Target::Relays),
-            "directory" => Some(Target::Directory(self.routes.borrow().directory_file.clone())),
-            _ => None,
-        }
     }
 
     /// A browser opens only one WebSocket to a host at a time, so it reuses each. A text message starts
@@ -150,15 +117,31 @@ impl Forwarder {
                     _ => {}
                 }
             };
-            let is_listed = self.routes.borrow().relay_addresses.contains(address.as_str());
-            ensure!(is_listed, "the directory does not list the address");
-            let connect = connect_tcp(&address, self.proxy.as_deref());
-            if let Ok(Ok(relay)) = timeout(self.limits.step_timeout, connect).await {
-                self.copy_bytes(socket, relay).await?;
+            match address.strip_prefix(DIRECTORY_PATH).and_then(MirrorFile::parse_suffix) {
+                Some(name) => self.send_file(socket, name).await?,
+                None => self.connect_relay(socket, &address).await?,
             }
             socket.send(Message::text("")).await?;
         }
         Ok(())
+    }
+
+    /// Sends nothing for a chunk of another version.
+    async fn send_file(&self, socket: &mut WebSocket, name: MirrorFile) -> anyhow::Result<()> {
+        let file = self.routes.borrow().directory_files.0.get(&name).cloned().unwrap_or_default();
+        for part in file.chunks(MAX_MESSAGE_BYTES) {
+            socket.send(Message::Binary(file.slice_ref(part))).await?;
+        }
+        Ok(())
+    }
+
+    async fn connect_relay(&self, socket: &mut WebSocket, address: &str) -> anyhow::Result<()> {
+        let is_listed = self.routes.borrow().relay_addresses.contains(address);
+        ensure!(is_listed, "the directory does not list the address");
+        match timeout(self.limits.step_timeout, connect_tcp(address, self.proxy.as_deref())).await {
+            Ok(Ok(relay)) => self.copy_bytes(socket, relay).await,
+            _ => Ok(()),
+        }
     }
 
     /// Returns when either side ends the connection. Fails if the client breaks the protocol or a limit.
@@ -198,6 +181,20 @@ impl Forwarder {
     }
 }
 
+async fn accept_websocket(stream: TcpStream) -> Result<WebSocket, Error> {
+    let config = WebSocketConfig::default()
+        .read_buffer_size(INITIAL_BUFFER_BYTES)
+        .write_buffer_size(0)
+        .max_write_buffer_size(2 * MAX_MESSAGE_BYTES)
+        .max_frame_size(Some(MAX_MESSAGE_BYTES))
+        .max_message_size(Some(MAX_MESSAGE_BYTES));
+    // A reverse proxy may keep a prefix.
+    let check_request = |request: &Request, response| {
+        request.uri().path().ends_with("/connect").then_some(response).ok_or_else(build_refusal)
+    };
+    accept_hdr_async_with_config(stream, check_request, Some(config)).await
+}
+
 /// Charges the message to `remaining_bytes`.
 async fn receive_message(
     messages: &mut (impl Stream<Item = Result<Message, Error>> + Unpin),
@@ -210,7 +207,7 @@ async fn receive_message(
 }
 
 fn build_refusal() -> ErrorResponse {
-    let text = "expected the path /connect or /directory";
+    let text = "expected the path /connect";
     let mut response = ErrorResponse::new(Some(text.into()));
     *response.status_mut() = StatusCode::FORBIDDEN;
     response

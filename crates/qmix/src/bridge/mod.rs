@@ -61,5 +61,5 @@ fn build_routes(loader: &DirectoryLoader) -> Routes {
     let file = loader.watch_file().borrow().clone().expect("`bind` has loaded a directory");
     let members = file.directory.cascades.iter().flat_map(|cascade| cascade.iter_members());
     let relay_addresses = members.map(|member| member.public_address.clone()).collect();
-    Routes { relay_addresses, directory_file: file.bytes }
+    Routes { relay_addresses, directory_files: file.get_mirror_files().clone() }
 }

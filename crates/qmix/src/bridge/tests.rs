@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{FutureExt, SinkExt, StreamExt};
+use qmix_client::directory::{MirrorFile, MirrorFiles};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{advance, pause, resume, timeout};
@@ -45,8 +46,8 @@ impl Fixture {
     async fn start(limits: Limits) -> Self {
         let (listener, relay) = (bind_loopback().await, bind_loopback().await);
         let relay_addresses = [relay.local_addr().unwrap().to_string()].into();
-        let routes =
-            watch::Sender::new(Routes { relay_addresses, directory_file: build_bytes(100_000) });
+        let directory_files = MirrorFiles::new(&build_bytes(100_000));
+        let routes = watch::Sender::new(Routes { relay_addresses, directory_files });
         let forwarder = Forwarder { routes: routes.subscribe(), proxy: None, limits };
         let address = listener.local_addr().unwrap();
         tokio::spawn(Arc::new(forwarder).serve_clients(listener));
@@ -164,10 +165,16 @@ async fn websocket_carries_one_connection_after_another_up_to_its_limit() {
 }
 
 #[tokio::test]
-async fn directory_file_arrives_whole() {
+async fn files_of_the_directory_arrive_whole_and_a_missing_one_is_empty() {
     let fixture = Fixture::start(build_limits()).await;
-    let mut socket = fixture.open_websocket("/directory").await.unwrap();
-    assert!(read_until_closed(&mut socket).await == fixture.routes.borrow().directory_file);
+    let mut socket = fixture.open_websocket("/connect").await.unwrap();
+    let mut files = fixture.routes.borrow().directory_files.0.clone();
+    files.insert(MirrorFile::Chunk([0; 16]), Bytes::new());
+    for (name, content) in files {
+        socket.send(Message::text(format!("/directory{}", name.format_suffix()))).await.unwrap();
+        assert!(read_until_closed(&mut socket).await == content, "{name:?}");
+    }
+    fixture.connect_relay(&mut socket).await;
 }
 
 #[tokio::test]

@@ -230,7 +230,7 @@ impl NetworkSpec {
         create_if_missing(&root.join("directory.bin"), |path| {
             let mut directory = SignedDirectory::new(self.build_directory(addresses));
             directory.sign(&self.derive_authority())?;
-            Ok(write_public_file(path, &directory.encode())?)
+            crate::authority::write_mirror_files(path, directory.encode().into())
         })?;
         let authorities = self.build_authorities();
         let build_client_config = |directory_path: &str| {

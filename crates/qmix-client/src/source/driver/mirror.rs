@@ -20,7 +20,7 @@ pub(in crate::source) struct Mirror {
 impl Mirror {
     pub fn new(config: &ClientConfig) -> Self {
         Self {
-            loader: DirectoryLoader::new(config.clone()).into(),
+            loader: DirectoryLoader::for_source(config.clone()).into(),
             is_remote: matches!(config.directory, DirectoryLocation::Url(_)),
             downloads: Default::default(),
         }
