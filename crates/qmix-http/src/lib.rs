@@ -1,6 +1,8 @@
 //! Pinned TLS and HTTP/1.1 to one relay, over any byte stream: a socket, or a browser's WebSocket.
 
 pub mod tls;
+#[cfg(target_arch = "wasm32")]
+mod web_provider;
 
 use std::io;
 use std::sync::Arc;

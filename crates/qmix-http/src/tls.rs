@@ -10,7 +10,7 @@ use rustls::client::Resumption;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::CryptoProvider;
 #[cfg(not(target_arch = "wasm32"))]
-use rustls::crypto::aws_lc_rs as backend;
+use rustls::crypto::aws_lc_rs::{self as backend, default_provider as build_base_provider};
 // AWS-LC does not build for WebAssembly.
 #[cfg(target_arch = "wasm32")]
 use rustls::crypto::ring as backend;
@@ -20,12 +20,14 @@ use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, Error, PeerIncompatible, SignatureScheme,
 };
 
+#[cfg(target_arch = "wasm32")]
+use crate::web_provider::build_base_provider;
+
 /// The ALPN name that a relay selects if a health answer follows the handshake.
 pub const HTTP_PROTOCOL: &[u8] = b"http/1.1";
 /// The DER encoding of an Ed25519 `SubjectPublicKeyInfo` up to the key (RFC 8410).
 const ED25519_KEY_INFO_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
-#[cfg_attr(target_arch = "wasm32", allow(deprecated, reason = "only X25519 is used anyway"))]
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     Arc::new(CryptoProvider {
         cipher_suites: vec![
@@ -33,7 +35,7 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
             backend::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
         ],
         kx_groups: vec![backend::kx_group::X25519],
-        ..backend::default_provider()
+        ..build_base_provider()
     })
 });
 

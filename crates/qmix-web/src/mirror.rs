@@ -31,7 +31,7 @@ pub struct Mirror {
     directory: RefCell<(Arc<Directory>, Bytes)>,
     /// The start of an interrupted download.
     prefix: RefCell<Bytes>,
-    /// For each [`MirrorScope`].
+    /// For each [`MirrorScope::get_download_index`].
     is_downloading: [Cell<bool>; 2],
 }
 
@@ -81,26 +81,27 @@ impl Mirror {
 
     /// Asks one bridge after another in the background, unless that is running for `scope`.
     pub fn start_download(self: Rc<Self>, scope: MirrorScope) {
-        if self.is_downloading[scope as usize].replace(true) {
+        if self.is_downloading[scope.get_download_index()].replace(true) {
             return;
         }
         let min_version = self.get_directory().version + u64::from(scope == MirrorScope::All);
         spawn_local(async move {
             for bridge in self.bridges.rank_bridges() {
-                let is_valid = run_with_timeout(DOWNLOAD_TIMEOUT, self.fetch_file(&bridge)).await;
+                let is_valid =
+                    run_with_timeout(DOWNLOAD_TIMEOUT, self.fetch_file(&bridge, scope)).await;
                 if is_valid == Some(true) && self.get_directory().version >= min_version {
                     break;
                 }
             }
-            self.is_downloading[scope as usize].set(false);
+            self.is_downloading[scope.get_download_index()].set(false);
         });
     }
 
     /// Like [`Self::import_file`], for the file of `bridge`.
-    async fn fetch_file(&self, bridge: &Bridge) -> bool {
+    async fn fetch_file(&self, bridge: &Bridge, scope: MirrorScope) -> bool {
         let known_file = self.directory.borrow().1.clone();
-        match download_directory(&BridgeMirror(SendWrapper::new((self, bridge))), &known_file).await
-        {
+        let mirror = BridgeMirror(SendWrapper::new((self, bridge)));
+        match download_directory(&mirror, &known_file, scope).await {
             Ok(Some(file)) => self.import_file(file.into()).await,
             result => result.is_ok(),
         }

@@ -16,7 +16,7 @@ use qmix_protocol::directory::{Directory, DirectoryError, MAX_DIRECTORY_BYTES, S
 pub use qmix_source_core::{
     CHUNKS_SUFFIX, MirrorFile, MirrorFiles, RELAY_FILE_PATH, RELAY_VERSION_PATH,
 };
-use qmix_source_core::{DownloadError, download_directory, download_whole_file};
+use qmix_source_core::{DownloadError, MirrorScope, download_directory, download_whole_file};
 use tokio::sync::watch;
 use tokio::time::timeout;
 use url::Url;
@@ -96,37 +96,26 @@ impl DirectoryLoader {
     /// invalid file, returns the newest known copy with a warning; fails only if there is none.
     /// The `Arc` stays the same while the version does.
     pub async fn load(&self) -> Result<LoadedDirectory, LoadError> {
-        let cached_bytes = self.read_cache();
-        let outcome = self.fetch_from_mirrors(cached_bytes.as_deref(), 0).await;
+        let outcome = self.poll_mirrors(MirrorScope::First).await;
         match (self.get_directory(), outcome.err()) {
             (Some(directory), warning) => Ok(LoadedDirectory { directory, warning }),
             (None, error) => Err(error.expect("a successful load stores its directory")),
         }
     }
 
-    /// Asks the mirrors until one has a newer version than the known one.
-    pub async fn search_mirrors(&self) {
-        let min_version = self.get_directory().map_or(0, |known| known.version.saturating_add(1));
+    /// Returns after the first valid file, which must be a newer one with [`MirrorScope::All`]. Once
+    /// every mirror has been asked, it returns the first error, if there was one.
+    pub(crate) async fn poll_mirrors(&self, scope: MirrorScope) -> Result<(), LoadError> {
+        let known = self.get_directory().filter(|_| scope == MirrorScope::All);
+        let min_version = known.map_or(0, |known| known.version.saturating_add(1));
         let cached_bytes = self.read_cache();
-        if let Err(error) = self.fetch_from_mirrors(cached_bytes.as_deref(), min_version).await {
-            tracing::warn!("while looking for directory version {min_version}: {error}");
-        }
-    }
-
-    /// Returns after the first valid file that brings the directory to `min_version`. Once every
-    /// mirror has been asked, it returns the first error, if there was one.
-    async fn fetch_from_mirrors(
-        &self,
-        cached_bytes: Option<&[u8]>,
-        min_version: u64,
-    ) -> Result<(), LoadError> {
         let has_min_version =
             || self.get_directory().is_some_and(|known| known.version >= min_version);
         let delay =
             if self.config.proxy.is_some() { PROXY_HEDGE_DELAY } else { DIRECT_HEDGE_DELAY };
         let locations = self.config.order_locations();
         let mut downloads = HedgedDownloads::new(locations.len(), delay, |index, progress| {
-            self.fetch_file(locations[index], cached_bytes, progress).boxed()
+            self.fetch_file(locations[index], cached_bytes.as_deref(), scope, progress).boxed()
         });
         let mut first_error = None;
         while let Some(result) = downloads.wait_for_result().await {
@@ -144,12 +133,13 @@ impl DirectoryLoader {
         &self,
         location: &DirectoryLocation,
         cached_bytes: Option<&[u8]>,
+        scope: MirrorScope,
         progress: SharedProgress,
     ) -> Result<(), LoadError> {
         let bytes = match location {
             DirectoryLocation::Path(path) => Some(read_bytes(path, MAX_DIRECTORY_BYTES)?),
             DirectoryLocation::Url(url) => {
-                let result = self.download_file(url, progress).await;
+                let result = self.download_file(url, scope, progress).await;
                 let url = url.to_string();
                 result.map_err(|cause| LoadError::Download { url, cause: cause.to_string() })?
             }
@@ -161,6 +151,7 @@ impl DirectoryLoader {
     async fn download_file(
         &self,
         url: &Url,
+        scope: MirrorScope,
         progress: SharedProgress,
     ) -> Result<Option<Vec<u8>>, DownloadError> {
         let mirror =
@@ -170,7 +161,7 @@ impl DirectoryLoader {
         if !self.uses_chunks {
             return download_whole_file(&mirror, &known_file).await;
         }
-        let download = timeout(DOWNLOAD_TIMEOUT, download_directory(&mirror, &known_file));
+        let download = timeout(DOWNLOAD_TIMEOUT, download_directory(&mirror, &known_file, scope));
         download.await.map_err(build_timeout_error)?
     }
 

@@ -14,6 +14,7 @@ use qmix_protocol::directory::{DirectoryError, MAX_DIRECTORY_BYTES, SignedDirect
 use super::chunks::{
     ChunkEntry, ChunkIndex, MAX_INDEX_BYTES, MirrorFile, count_bytes, split_signed_part,
 };
+use super::mirror::MirrorScope;
 
 const MAX_CONCURRENT_REQUESTS: usize = 6;
 const MIN_PREFIX_STEP_BYTES: usize = 32 << 10;
@@ -53,9 +54,10 @@ pub trait MirrorAccess {
 pub async fn download_directory(
     mirror: &(impl MirrorAccess + Sync),
     known_file: &[u8],
+    scope: MirrorScope,
 ) -> Result<Option<Vec<u8>>, DownloadError> {
     if !known_file.is_empty() || !mirror.read_prefix().is_empty() {
-        match download_chunks(mirror, known_file).await {
+        match download_chunks(mirror, known_file, scope).await {
             Err(DownloadError::Missing(_)) => {}
             result => return result,
         }
@@ -94,12 +96,20 @@ pub async fn download_whole_file(
 async fn download_chunks(
     mirror: &(impl MirrorAccess + Sync),
     known_file: &[u8],
+    scope: MirrorScope,
 ) -> Result<Option<Vec<u8>>, DownloadError> {
     let index = download_bytes(mirror, MirrorFile::Index, MAX_INDEX_BYTES, |_| {}).await?;
     let ChunkIndex { network, version, entries } =
         ChunkIndex::decode(&index).ok_or_else(|| DownloadError::Missing("no index".into()))?;
-    if SignedDirectory::peek_version(known_file) == Some((network, version)) {
-        return Ok(None);
+    // An operator may have replaced only the whole file, or a cache may hold an old index.
+    match SignedDirectory::peek_version(known_file) {
+        Some(known) if known == (network, version) && scope == MirrorScope::First => {
+            return Ok(None);
+        }
+        Some((_, known_version)) if version <= known_version => {
+            return Err(DownloadError::Missing("the index is outdated".into()));
+        }
+        _ => {}
     }
     let (mut file, prefix_count) = match_prefix(mirror, &entries);
     let entries = &entries[prefix_count..];

@@ -23,8 +23,17 @@ const PROXIED_WINDOW: Duration = Duration::from_secs(6);
 pub enum MirrorScope {
     /// The first mirror that serves a valid file.
     First,
-    /// Also further ones, after a mirror that has only the known version.
+    /// Like `First`, when members have named a newer version. It does not rely on an index without one.
+    Newer,
+    /// Like `Newer`, and also further ones after a mirror that has only the known version.
     All,
+}
+
+impl MirrorScope {
+    /// Returns 0 or 1. A driver runs at most one download for each value.
+    pub fn get_download_index(self) -> usize {
+        (self == Self::All).into()
+    }
 }
 
 pub struct OpenOptions {
@@ -149,7 +158,7 @@ impl Session {
     pub async fn refresh_directory(&self, min_interval: Duration) {
         let mut fetch_time = self.network.mirror.fetch_time.lock().await;
         if self.io.get_time().since(*fetch_time) >= min_interval {
-            *fetch_time = self.fetch_directory().await;
+            *fetch_time = self.fetch_directory(MirrorScope::First).await;
         }
     }
 
@@ -160,13 +169,13 @@ impl Session {
         let mut fetch_time = self.network.mirror.fetch_time.lock().await;
         if *fetch_time <= call_time {
             self.io.sleep_until(*fetch_time + min_interval).await;
-            *fetch_time = self.fetch_directory().await;
+            *fetch_time = self.fetch_directory(MirrorScope::Newer).await;
         }
     }
 
     /// Returns the time at which it ended.
-    async fn fetch_directory(&self) -> Time {
-        self.poll_mirror(MirrorScope::First).await;
+    async fn fetch_directory(&self, scope: MirrorScope) -> Time {
+        self.poll_mirror(scope).await;
         self.update_view().await;
         self.io.get_time()
     }

@@ -1,5 +1,6 @@
 //! Tests on virtual time, which can require exact times. Those with sockets are in `qmix-client`.
 
+mod directory_download;
 mod driver;
 mod group;
 mod open_set;

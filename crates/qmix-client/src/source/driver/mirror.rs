@@ -13,7 +13,7 @@ pub(in crate::source) struct Mirror {
     pub loader: Arc<DirectoryLoader>,
     /// The mirror is a server, and not a local file.
     pub is_remote: bool,
-    /// The latest download of each [`MirrorScope`].
+    /// The latest download of each [`MirrorScope::get_download_index`].
     downloads: [Mutex<Option<JoinHandle<()>>>; 2],
 }
 
@@ -30,15 +30,15 @@ impl Mirror {
     pub async fn fetch_directory(&self, scope: MirrorScope) {
         let loader = self.loader.clone();
         let fetch = async move {
-            match scope {
-                MirrorScope::First => drop(loader.load_and_log_warning().await),
-                MirrorScope::All => loader.search_mirrors().await,
+            if let Err(error) = loader.poll_mirrors(scope).await {
+                let version = loader.get_directory().map_or(0, |known| known.version);
+                tracing::warn!("using directory version {version}: {error}");
             }
         };
         if !self.is_remote {
             return fetch.await;
         }
-        let mut download = lock_value(&self.downloads[scope as usize]);
+        let mut download = lock_value(&self.downloads[scope.get_download_index()]);
         if download.as_ref().is_none_or(JoinHandle::is_finished) {
             *download = Some(tokio::spawn(fetch));
         }
