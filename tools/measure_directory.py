@@ -106,8 +106,8 @@ class Benchmark:
         with ThreadPoolExecutor(4) as executor:
             paths = list(executor.map(self.create_relay, range(cascade_count * RELAYS_PER_CASCADE)))
             keys = executor.map(self.create_newsroom, range(mailbox_count))
-            rows = [f"newsroom-{index},{key}\n" for index, key in enumerate(keys)]
-        Path("run/newsrooms.csv").write_text("name,public_key\n" + "".join(rows))
+            rows = [f"newsroom-{index},{key},1\n" for index, key in enumerate(keys)]
+        Path("run/newsrooms.csv").write_text("name,public_key,popularity\n" + "".join(rows))
         self.publish_change(f"build --newsrooms run/newsrooms.csv {' '.join(paths)}")
 
     def start_source(self, name: str, label: str, mailbox: str = "newsroom-0") -> None:
@@ -149,7 +149,8 @@ def time_request(url: str, path: str, build_body: Callable[[int], object] | None
     durations = []
     for index in range(REQUEST_COUNT):
         body = json.dumps(build_body(index)).encode() if build_body else None
-        request = urllib.request.Request(url + path, body, {"Content-Type": "application/json"})
+        headers = {"Content-Type": "application/json", "Origin": url.rsplit("/", 2)[0]}
+        request = urllib.request.Request(url + path, body, headers)
         start_time = time.monotonic()
         with urllib.request.urlopen(request) as response:
             response.read()

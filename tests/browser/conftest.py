@@ -58,7 +58,13 @@ def devnet(browser: Browser, tmp_path_factory: pytest.TempPathFactory) -> Iterat
 
 
 @pytest.fixture
-def context(browser: Browser) -> Iterator[BrowserContext]:
+def faulty_bridge_urls() -> list[str]:
+    """A test adds the bridges whose WebSockets may fail."""
+    return []
+
+
+@pytest.fixture
+def context(browser: Browser, faulty_bridge_urls: list[str]) -> Iterator[BrowserContext]:
     """Fails the test on a script error, a policy violation, or a request beyond loopback."""
     errors: list[str] = []
     urls: set[str] = set()
@@ -68,7 +74,10 @@ def context(browser: Browser) -> Iterator[BrowserContext]:
         context.on("request", lambda request: urls.add(request.url))
         context.on("console", lambda message: messages.append(message.text))
         yield context
+        # Closing the context cancels the WebSockets that are connecting.
+        socket_errors = [text for text in errors if re.match(WEB_SOCKET_FAILURE, text)]
     errors = [text for text in errors if not re.match(WEB_SOCKET_FAILURE, text)]
+    errors += [text for text in socket_errors if not any(url in text for url in faulty_bridge_urls)]
     violations = [text for text in messages if re.search(POLICY_VIOLATION, text)]
     assert [text for text in errors + violations if SCREENSHOT_STYLE_HASH not in text] == []
     hosts = {urlsplit(url).hostname for url in urls if not url.startswith(LOCAL_URL_PREFIXES)}

@@ -1,6 +1,6 @@
-"""Times the page for browsers in Chromium, on a devnet with 4,000 newsrooms. It is not a test:
+"""Times the page for browsers on a devnet with 4,000 newsrooms. It is not a test:
 
-    pytest -s -k chromium tests/browser/measure_web_page.py
+    pytest -s tests/browser/measure_web_page.py
 
 Chromium's own throttling omits workers, so this stops the renderers for most of every 8 ms.
 """
@@ -10,16 +10,26 @@ import signal
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from typing import get_args
 
 import pytest
 from playwright.sync_api import Browser, Page, expect
 
 from ..conftest import Devnet
-from .source_page import fill_form
-from .web_page import wait_for_tip_state
+from .lying_bridge import Behavior, run_lying_bridge
+from .source_page import fill_form, submit_tip
+from .web_page import (
+    get_bridge_url,
+    list_renderer_pids,
+    signal_processes,
+    wait_for_tip_state,
+    write_web_file,
+)
 
 PERIOD_SECONDS = 0.008
+RUN_COUNT = 5
 # A thread's longest task bounds the time for one packet in the worker, and for one key in the tab.
 MONITOR_SCRIPT = """() => {
   let lastTime = performance.now();
@@ -37,16 +47,13 @@ USABLE_TIME_SCRIPT = """() => new Promise(function check(resolve) {
 
 @contextmanager
 def slow_down_renderers(browser: Browser, factor: int) -> Iterator[None]:
-    processes = browser.new_browser_cdp_session().send("SystemInfo.getProcessInfo")["processInfo"]
-    pids = [process["id"] for process in processes if process["type"] == "renderer"]
+    pids = list_renderer_pids(browser)
     is_finished = threading.Event()
 
     def send_signals() -> None:
         while factor > 1 and not is_finished.is_set():
             for number, share in [(signal.SIGSTOP, 1 - 1 / factor), (signal.SIGCONT, 1 / factor)]:
-                for pid in pids:
-                    with suppress(ProcessLookupError):
-                        os.kill(pid, number)
+                signal_processes(pids, number)
                 time.sleep(PERIOD_SECONDS * share)
 
     thread = threading.Thread(target=send_signals)
@@ -58,6 +65,7 @@ def slow_down_renderers(browser: Browser, factor: int) -> Iterator[None]:
         thread.join()
 
 
+@pytest.mark.parametrize("browser", ["chromium"], indirect=True)
 @pytest.mark.parametrize("factor", [1, 4] * 3)
 def test_measure_page(devnet: Devnet, browser: Browser, page: Page, factor: int) -> None:
     # The next file then loads in the same renderer.
@@ -66,9 +74,10 @@ def test_measure_page(devnet: Devnet, browser: Browser, page: Page, factor: int)
         page.goto((devnet.path / "page.html").as_uri(), wait_until="domcontentloaded")
         usable_ms = page.evaluate(USABLE_TIME_SCRIPT)
         [worker] = page.workers
-        # The first packet also verifies the epoch's keys.
-        expect(page.locator("#cover-count")).not_to_have_text("0")
+        # The first packet follows 2 s later, and also verifies the epoch's keys.
         worker.evaluate(MONITOR_SCRIPT)
+        expect(page.locator("#cover-count")).not_to_have_text("0")
+        first_task_ms = worker.evaluate("[maxGapMs, maxGapMs = 0][0]")
         fill_form(page, "newsroom-3999", "")
         page.evaluate(MONITOR_SCRIPT)
         page.keyboard.type("The audit was altered. " * 8, delay=30)
@@ -77,7 +86,27 @@ def test_measure_page(devnet: Devnet, browser: Browser, page: Page, factor: int)
         wait_for_tip_state(page, "Saved")
         print(
             f"\nslowed {factor} times: usable after {usable_ms:.0f} ms, "
-            f"longest task {worker.evaluate('maxGapMs'):.0f} ms in the worker and "
+            f"longest task {first_task_ms:.0f} ms until the first receipt, then "
+            f"{worker.evaluate('maxGapMs'):.0f} ms in the worker and "
             f"{page.evaluate('maxGapMs'):.0f} ms in the tab, "
             f"saved after {time.monotonic() - start_time:.1f} s, load {os.getloadavg()[0]:.0f}"
         )
+
+
+@pytest.mark.parametrize("behavior", get_args(Behavior))
+def test_measure_lying_bridges(
+    devnet: Devnet, browser: Browser, tmp_path: Path, behavior: Behavior
+) -> None:
+    """Two of three bridges lie. Each run is a first visit, which knows nothing about them."""
+    url, durations = get_bridge_url(devnet), []
+    with ExitStack() as stack:
+        urls = [stack.enter_context(run_lying_bridge(url, behavior)).url for _ in range(2)]
+        path = write_web_file(devnet, tmp_path / "page.html", url, *urls)
+        for _ in range(RUN_COUNT):
+            with browser.new_page() as page:
+                page.goto(path.as_uri())
+                submit_tip(page, "newsroom-3999", "The audit was altered.")
+                start_time = time.monotonic()
+                wait_for_tip_state(page, "Saved")
+                durations.append(round(time.monotonic() - start_time, 1))
+    print(f"\n{browser.browser_type.name}, {behavior}: saved after {sorted(durations)} s")

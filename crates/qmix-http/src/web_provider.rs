@@ -1,5 +1,5 @@
 //! The parts of a TLS provider that a client in a browser needs. ring's default provider would add RSA
-//! and the NIST curves to the page, whose tables alone have 150 KB.
+//! and the NIST curves to the page, which are 37 KB after compression.
 
 use std::sync::Arc;
 

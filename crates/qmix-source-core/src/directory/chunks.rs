@@ -16,7 +16,7 @@ const MIN_CHUNK_BYTES: usize = 4 << 10;
 const MEAN_CHUNK_BYTES: usize = 8 << 10;
 const MAX_CHUNK_BYTES: usize = 32 << 10;
 /// Holds the index of the largest directory, and so bounds the requests that a mirror can cause.
-pub(super) const MAX_INDEX_BYTES: usize = 80 << 10;
+pub(crate) const MAX_INDEX_BYTES: usize = 80 << 10;
 
 /// It only has to detect damage, since the authorities' signatures authenticate the assembled file.
 pub type ChunkHash = [u8; 16];
@@ -52,7 +52,7 @@ impl MirrorFile {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub(super) struct ChunkEntry {
+pub(crate) struct ChunkEntry {
     pub length: u16,
     pub hash: ChunkHash,
 }
@@ -68,7 +68,7 @@ impl ChunkEntry {
 
 /// Nobody signs it, so a mirror can write any.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct ChunkIndex {
+pub(crate) struct ChunkIndex {
     pub network: Digest,
     pub version: u64,
     pub entries: Vec<ChunkEntry>,
@@ -85,12 +85,12 @@ impl ChunkIndex {
     }
 }
 
-pub(super) fn count_bytes<'a>(entries: impl IntoIterator<Item = &'a ChunkEntry>) -> usize {
+pub(crate) fn count_bytes<'a>(entries: impl IntoIterator<Item = &'a ChunkEntry>) -> usize {
     entries.into_iter().map(|entry| usize::from(entry.length)).sum()
 }
 
 /// Returns the chunks of the part of `file` that its signatures cover, or none if it does not decode.
-pub(super) fn split_signed_part(file: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub(crate) fn split_signed_part(file: &[u8]) -> impl Iterator<Item = &[u8]> {
     let length = SignedDirectory::decode(file).map_or(0, |signed| signed.get_signed_length());
     FastCDC::new(&file[..length], MIN_CHUNK_BYTES, MEAN_CHUNK_BYTES, MAX_CHUNK_BYTES)
         .map(|chunk| &file[chunk.offset..][..chunk.length])

@@ -103,7 +103,7 @@ async fn download_chunks(
         ChunkIndex::decode(&index).ok_or_else(|| DownloadError::Missing("no index".into()))?;
     // An operator may have replaced only the whole file, or a cache may hold an old index.
     match SignedDirectory::peek_version(known_file) {
-        Some(known) if known == (network, version) && scope == MirrorScope::First => {
+        Some(known) if known == (network, version) && scope != MirrorScope::Newer => {
             return Ok(None);
         }
         Some((_, known_version)) if version <= known_version => {

@@ -25,7 +25,7 @@ pub enum MirrorScope {
     First,
     /// Like `First`, when members have named a newer version. It does not rely on an index without one.
     Newer,
-    /// Like `Newer`, and also further ones after a mirror that has only the known version.
+    /// Also further ones, after a mirror that has only the known version.
     All,
 }
 

@@ -6,11 +6,11 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use qmix_crypto::{MailboxPublicKey, hash_value};
-use qmix_protocol::BucketIndex;
 use qmix_protocol::context::encode;
 use qmix_protocol::directory::{
     Directory, MAX_DIRECTORY_BYTES, Mailbox, MailboxState, SignedDirectory,
 };
+use qmix_protocol::ids::BucketIndex;
 
 use crate::directory::chunks::{ChunkEntry, ChunkIndex, MAX_INDEX_BYTES};
 use crate::{
@@ -153,10 +153,8 @@ fn outdated_index_hides_no_version_that_members_have_named() {
     let mut mirror = MockMirror::serve_file(&old_file);
     mirror.files.0.insert(MirrorFile::Whole, new_file.clone());
     assert!(mirror.run_download(&old_file).unwrap().is_none());
-    for scope in [MirrorScope::Newer, MirrorScope::All] {
-        let file = download_directory(&mirror, &old_file, scope).now_or_never().unwrap();
-        assert!(file.unwrap().unwrap() == new_file);
-    }
+    let file = download_directory(&mirror, &old_file, MirrorScope::Newer).now_or_never().unwrap();
+    assert!(file.unwrap().unwrap() == new_file);
 }
 
 #[test]
