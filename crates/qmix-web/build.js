@@ -42,7 +42,7 @@ function replaceText(text, pattern, replacement) {
 
 /** Returns the local page's HTML with everything inline. The qmix command fills in the two placeholders. */
 function buildHtml() {
-  const style = readPageFile("style.css") + readPageFile("page.css");
+  const style = readPageFile("style.css") + readPageFile("page.css") + readPageFile("edition.css");
   const policy = [
     "default-src 'none'", `style-src 'sha256-${createHash("sha256").update(style).digest("base64")}'`, "img-src data:", "worker-src blob:",
     "base-uri 'none'", "form-action 'none'", "require-trusted-types-for 'script'", "trusted-types qmix", "{{POLICY}}",

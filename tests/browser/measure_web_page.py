@@ -33,9 +33,10 @@ RUN_COUNT = 5
 # A thread's longest task bounds the time for one packet in the worker, and for one key in the tab.
 MONITOR_SCRIPT = """() => {
   let lastTime = performance.now();
-  globalThis.maxGapMs = 0;
+  globalThis.gapsMs = [0];
   setInterval(() => {
-    maxGapMs = Math.max(maxGapMs, performance.now() - lastTime);
+    const gapMs = Math.round(performance.now() - lastTime);
+    if (gapMs > 25) gapsMs.push(gapMs);
     lastTime = performance.now();
   }, 5);
 }"""
@@ -77,7 +78,7 @@ def test_measure_page(devnet: Devnet, browser: Browser, page: Page, factor: int)
         # The first packet follows 2 s later, and also verifies the epoch's keys.
         worker.evaluate(MONITOR_SCRIPT)
         expect(page.locator("#cover-count")).not_to_have_text("0")
-        first_task_ms = worker.evaluate("[maxGapMs, maxGapMs = 0][0]")
+        first_tasks_ms = worker.evaluate("gapsMs.splice(1)")
         fill_form(page, "newsroom-3999", "")
         page.evaluate(MONITOR_SCRIPT)
         page.keyboard.type("The audit was altered. " * 8, delay=30)
@@ -86,9 +87,9 @@ def test_measure_page(devnet: Devnet, browser: Browser, page: Page, factor: int)
         wait_for_tip_state(page, "Saved")
         print(
             f"\nslowed {factor} times: usable after {usable_ms:.0f} ms, "
-            f"longest task {first_task_ms:.0f} ms until the first receipt, then "
-            f"{worker.evaluate('maxGapMs'):.0f} ms in the worker and "
-            f"{page.evaluate('maxGapMs'):.0f} ms in the tab, "
+            f"tasks until the first receipt {first_tasks_ms} ms, then at most "
+            f"{max(worker.evaluate('gapsMs')):.0f} ms in the worker and "
+            f"{max(page.evaluate('gapsMs')):.0f} ms in the tab, "
             f"saved after {time.monotonic() - start_time:.1f} s, load {os.getloadavg()[0]:.0f}"
         )
 

@@ -97,6 +97,8 @@ def test_saved_file_sends_a_tip_from_a_phone_and_keeps_nothing(
     assert path.stat().st_size <= 2_000_000
     page.set_viewport_size({"width": 360, "height": 640})
     page.goto(path.as_uri())
+    expect(page.locator("#cover-badge")).to_contain_text("Cover traffic")
+    assert "off" not in page.locator("#cover-badge").inner_text()
     submit_tip(page, mailbox, TEXT)
     record_passphrase(page)
     wait_for_tip_state(page, "Saved")
@@ -228,7 +230,7 @@ def test_page_says_what_to_do_without_webassembly_or_javascript(
         with browser.new_context(java_script_enabled=False) as context:
             page = context.new_page()
             page.goto(url)
-            assert "set the security level" in page.locator("main").inner_text()
+            assert page.locator("main").inner_text().strip().endswith("downloadable program.")
             expect(page.locator("#tip-form")).to_be_hidden()
 
 

@@ -34,7 +34,9 @@ impl Backend for BrowserBackend {
     }
 
     fn get_status(&self) -> SchedulerStatus {
-        self.scheduler.update_core(|core, now| core.get_status(now))
+        let status = self.scheduler.update_core(|core, now| core.get_status(now));
+        // Cover is never off here. The first slot is set after the fixed wait for the directory.
+        SchedulerStatus { next_slot_seconds: status.next_slot_seconds.or(Some(0.0)), ..status }
     }
 
     async fn derive_thread(

@@ -47,6 +47,11 @@ pub async fn run_with_timeout<T>(timeout: Duration, future: impl Future<Output =
     }
 }
 
+/// Lets the worker handle the page's requests and other connections between two computations.
+async fn yield_to_event_loop() {
+    sleep(Duration::ZERO).await;
+}
+
 impl Driver {
     pub fn new(bridges: Rc<Bridges>, mirror: Rc<Mirror>, outbox: Outbox) -> Self {
         Self { start_instant: Instant::now(), bridges, mirror, outbox }
@@ -133,13 +138,17 @@ impl Executor for Resources<'_> {
             Operation::ReadMarkers(responder) => responder.complete(EntryMarkers::default()),
             Operation::ReportReceipt(_, responder) => responder.complete(()),
             Operation::BuildPacket { epoch, payload, responder } => {
+                yield_to_event_loop().await;
                 responder.complete(epoch.build_packets(&mut create_rng(), vec![payload]).remove(0))
             }
             Operation::FindNonce { challenge, hash_count, deadline, responder } => {
                 let timeout = deadline.since(self.driver.get_time());
                 responder.complete(find_nonce(challenge, hash_count, timeout).await)
             }
-            Operation::Compute(function) => function(),
+            Operation::Compute(function) => {
+                yield_to_event_loop().await;
+                function()
+            }
         }
     }
 }

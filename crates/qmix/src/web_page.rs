@@ -101,10 +101,19 @@ impl WebAssets {
     }
 }
 
+/// Returns the length and the bytes of the gzip encoding, as big-endian words with five digits in base 85
+/// each. That makes the page 115 KB smaller than Base64. No digit can end a string or a script.
 fn compress_to_text(bytes: &[u8]) -> Result<String> {
     let mut encoder = GzEncoder::new(Vec::new(), Compression::best());
     encoder.write_all(bytes)?;
-    Ok(BASE64_STANDARD.encode(encoder.finish()?))
+    let compressed = encoder.finish()?;
+    let content =
+        [&u32::try_from(compressed.len())?.to_be_bytes()[..], &compressed, &[0; 3]].concat();
+    let digits = Vec::from_iter(('('..='~').filter(|digit| !['<', '\\'].contains(digit)));
+    let words = content.as_chunks().0.iter().map(|&word| u32::from_be_bytes(word));
+    let encode_word =
+        |word: u32| [4, 3, 2, 1, 0].map(|power| digits[(word / 85_u32.pow(power) % 85) as usize]);
+    Ok(words.flat_map(encode_word).collect())
 }
 
 #[cfg(test)]

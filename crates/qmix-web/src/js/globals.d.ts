@@ -1,4 +1,4 @@
-/** The qmix command prepends it to a bundle. `core` and `directory` are gzip in Base64. */
+/** The qmix command prepends it to a bundle. `core` and `directory` are gzip in base 85. */
 declare const QMIX_ASSETS: { core: string; directory: string; authorities: { network: string }; bridge_urls: string[] };
 /** build.js inserts the bundle of worker.js. */
 declare const QMIX_WORKER_SCRIPT: string;

@@ -7,11 +7,19 @@ import { Storage } from "./storage.js";
 /** @type {Source} */
 let source;
 
-/** @param {string} text Gzip in Base64. */
+/** Reverses `compress_to_text` of the qmix command. @param {string} text */
 function decompress(text) {
-  const characters = atob(text);
-  const bytes = new Uint8Array(characters.length);
-  for (let index = 0; index < bytes.length; index++) bytes[index] = characters.charCodeAt(index);
+  const characters = new TextEncoder().encode(text);
+  const words = new DataView(new ArrayBuffer((characters.length / 5) * 4));
+  for (let offset = 0, index = 0; offset < words.byteLength; offset += 4) {
+    let word = 0;
+    for (const end = index + 5; index < end; index++) {
+      const code = characters[index];
+      word = word * 85 + code - 40 - Number(code > 60) - Number(code > 92);
+    }
+    words.setUint32(offset, word);
+  }
+  const bytes = new Uint8Array(words.buffer, 4, words.getUint32(0));
   return new Response(new Blob([bytes]).stream().pipeThrough(new DecompressionStream("gzip"))).arrayBuffer();
 }
 

@@ -5,6 +5,7 @@ mod buckets;
 mod cascades;
 mod descriptor;
 mod drain;
+mod history;
 mod mailboxes;
 mod mirror_files;
 mod newsroom_list;

@@ -7,6 +7,7 @@
 //! | `outdated-draft.bin` | A draft that may follow from a fork, kept only for `show` |
 //! | `versions/<version>.bin` | Every published version |
 //! | `versions/0.bin` | [`FORMAT_MARKER`] |
+//! | `versions.cache` | See [`super::history`] |
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -23,6 +24,7 @@ use qmix_protocol::directory::{
 };
 
 use super::cascades::check_removals;
+use super::history::{VersionSummary, summarize_versions};
 use super::mailboxes::check_new_names;
 use super::mirror_files::write_mirror_files;
 use super::succession::{check_succession, pin_authority_set};
@@ -31,6 +33,7 @@ use crate::errln;
 const CONFIG_FILE: &str = "client.toml";
 const DRAFT_FILE: &str = "draft.bin";
 const OUTDATED_DRAFT_FILE: &str = "outdated-draft.bin";
+const HISTORY_CACHE_FILE: &str = "versions.cache";
 const VERSIONS_DIRECTORY: &str = "versions";
 /// The header of a directory that releases before 0.4 refuse. They read every version before they
 /// draft one, from which they would drop the values that they do not know.
@@ -264,18 +267,23 @@ impl Workspace {
             (None, None) => anyhow::bail!("there is no directory yet; run `qmix authority build`"),
         };
         self.check_draft_version(&directory)?;
-        let find_next_id =
-            |directory: &Directory| directory.iter_cascade_ids().max().map(CascadeId::next);
-        let mut next_cascade_id = find_next_id(&directory);
-        for &version in &self.published_versions {
-            let published = read_signed_directory(&self.get_version_path(version))?;
+        if let Some(path) = self.get_published_path() {
             ensure!(
-                version < self.get_published_version() || !published.has_unknown_values(),
-                "version {version} has values of a later release of qmix; continue with that release"
+                !read_signed_directory(&path)?.has_unknown_values(),
+                "version {} has values of a later release of qmix; continue with that release",
+                self.get_published_version()
             );
-            next_cascade_id = next_cascade_id.max(find_next_id(published.get_unverified()));
         }
+        let published_ids = self.read_history()?.into_iter().filter_map(|item| item.max_cascade_id);
+        let next_cascade_id =
+            published_ids.chain(directory.iter_cascade_ids()).max().map(CascadeId::next);
         Ok(Draft { directory, next_cascade_id: next_cascade_id.unwrap_or_default() })
+    }
+
+    fn read_history(&self) -> Result<Vec<VersionSummary>> {
+        let versions = self.published_versions.iter();
+        let versions = versions.map(|&version| (version, self.get_version_path(version)));
+        summarize_versions(&self.path.join(HISTORY_CACHE_FILE), versions)
     }
 
     /// Starts an empty draft of version 1.
@@ -292,10 +300,7 @@ impl Workspace {
     /// Earlier releases did not record the value, so it may have to come from their versions.
     fn find_resumed_reply_cascade(&self) -> Result<Option<CascadeId>> {
         let (mut previous_ids, mut resumed_id) = (Vec::<CascadeId>::new(), None);
-        for &version in &self.published_versions {
-            let signed = read_signed_directory(&self.get_version_path(version))?;
-            let ids =
-                Vec::from_iter(signed.get_unverified().reply_cascades.iter().map(|item| item.id));
+        for VersionSummary { reply_cascade_ids: ids, .. } in self.read_history()? {
             if let Some(&id) = ids.last()
                 && previous_ids.iter().rev().skip(1).any(|&previous_id| previous_id == id)
             {

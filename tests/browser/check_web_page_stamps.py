@@ -1,4 +1,8 @@
-"""The page for browsers against a flooded cascade of one group."""
+"""The page for browsers against a flooded cascade of one group. Filling the lanes takes a
+minute, so this runs only on request:
+
+    pytest tests/browser/check_web_page_stamps.py
+"""
 
 import itertools
 import re
@@ -25,8 +29,6 @@ ADMISSION_RATE = 5
 FLOOD_INTERVAL_SECONDS = 0.1
 REFUSED_VARIANT = 1
 MAILBOX_NAMES = (f"newsroom-{index}" for index in itertools.count())
-
-pytestmark = pytest.mark.xdist_group("web_page_stamps")
 
 
 @pytest.fixture(scope="session")
