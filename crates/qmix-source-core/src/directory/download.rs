@@ -193,8 +193,8 @@ fn extend_prefix(mirror: &impl MirrorAccess, file: &[u8], previous_length: usize
     }
 }
 
-/// A mirror chooses where a download ends, and sees where the next one resumes. This leaves it 17
-/// choices in a file of 610 KB, and 56 in the largest one.
+/// A mirror chooses where a download ends, and sees where the next one resumes. This leaves it 18
+/// choices in a file of 640 KB, and 57 in the largest one.
 fn round_prefix_length(length: usize) -> usize {
     length - length % (length.next_power_of_two() / 16).max(MIN_PREFIX_STEP_BYTES)
 }
