@@ -13,6 +13,7 @@ use std::arch::x86_64::*;
 use zeroize::Zeroize;
 
 use super::Kernel;
+use super::edwards::{Addend, EntryGroup};
 use super::field::multiply_prime;
 use super::vector::*;
 use crate::x25519::Backend;
@@ -107,11 +108,26 @@ impl Avx2 {
         Self(with_avx2!(_mm256_castpd_si256(sum)))
     }
 
+    /// Returns `self - left * right` with one rounding.
+    #[inline(always)]
+    fn subtract_double_product(self, left: Self, right: Self) -> Self {
+        let difference =
+            with_avx2!(_mm256_fnmadd_pd(left.to_doubles(), right.to_doubles(), self.to_doubles()));
+        Self(with_avx2!(_mm256_castpd_si256(difference)))
+    }
+
     /// Returns `self`, with no instruction, as a value unknown to the optimizer. That would turn
     /// shifts and additions into a 64-bit multiplication, which AVX2 has to emulate.
     #[inline(always)]
     fn hide(self) -> Self {
         Self(with_avx2!(hide_value(self.0)))
+    }
+
+    /// Reads `self` from memory again, so that it occupies no register between its uses.
+    #[inline(always)]
+    fn reload(&self) -> Self {
+        // SAFETY: a reference is valid and aligned.
+        Self(unsafe { std::ptr::read_volatile(&self.0) })
     }
 
     /// Returns the low and high 52 bits of the product of the operands' low 52 bits.
@@ -154,6 +170,49 @@ fn hide_value(mut vector: __m256i) -> __m256i {
         asm!("/* {} */", inout(ymm_reg) vector, options(pure, nomem, nostack, preserves_flags))
     };
     vector
+}
+
+/// Like [`hide_value`], and also keeps its position among other such calls and volatile reads.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn pin_value(mut vector: __m256i) -> __m256i {
+    // SAFETY: the template is only a comment.
+    unsafe { asm!("/* {} */", inout(ymm_reg) vector, options(nostack, preserves_flags)) };
+    vector
+}
+
+/// Is the tree of [`FieldVector::select_limb`], whose first level blends from memory.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn blend_entries(entries: &EntryGroup<Avx2>, coordinate: usize, limb: usize, masks: &[Avx2; 3]) -> __m256i {
+    let first = &entries[0].0[coordinate].0[limb];
+    let selected;
+    // SAFETY: the target features include the instructions, which read one limb of each of `entries`.
+    unsafe {
+        asm!(
+            "vmovdqa {a}, [{limb}]",
+            "vmovdqa {b}, [{limb} + 2 * {stride}]",
+            "vblendvpd {a}, {a}, [{limb} + {stride}], {mask0}",
+            "vblendvpd {b}, {b}, [{limb} + 3 * {stride}], {mask0}",
+            "vblendvpd {a}, {a}, {b}, {mask1}",
+            "vmovdqa {b}, [{limb} + 4 * {stride}]",
+            "vmovdqa {c}, [{limb} + 6 * {stride}]",
+            "vblendvpd {b}, {b}, [{limb} + 5 * {stride}], {mask0}",
+            "vblendvpd {c}, {c}, [{limb} + 7 * {stride}], {mask0}",
+            "vblendvpd {b}, {b}, {c}, {mask1}",
+            "vblendvpd {a}, {a}, {b}, {mask2}",
+            a = out(ymm_reg) selected,
+            b = out(ymm_reg) _,
+            c = out(ymm_reg) _,
+            limb = in(reg) entries.as_ptr().with_addr(std::ptr::from_ref(first).addr()),
+            stride = const size_of::<Addend<Avx2>>(),
+            mask0 = in(ymm_reg) masks[0].0,
+            mask1 = in(ymm_reg) masks[1].0,
+            mask2 = in(ymm_reg) masks[2].0,
+            options(pure, readonly, nostack, preserves_flags),
+        );
+    }
+    selected
 }
 
 impl Vector for Avx2 {
@@ -274,6 +333,11 @@ impl FieldVector for Avx2 {
         self.add(carry.multiply_halves(Self::broadcast(19)))
     }
 
+    #[inline(always)]
+    fn select_limb(entries: &EntryGroup<Self>, coordinate: usize, limb: usize, masks: &[Self; 3]) -> Self {
+        Self(with_avx2!(blend_entries(entries, coordinate, limb, masks)))
+    }
+
     // Inlined products make a run of layers 25% slower on Zen 3. The attribute has no effect on a
     // function with target features, so it is on these callers.
     #[inline(never)]
@@ -302,11 +366,11 @@ impl FieldVector for Avx2 {
 }
 
 /// Takes 15 limb products instead of 25 (Scott, 2015), since
-/// a_i b_j + a_j b_i = (a_i - a_j) (b_j - b_i) + a_i b_i + a_j b_j.
+/// a_i b_j + a_j b_i = a_i b_i + a_j b_j - (a_i - a_j) (b_i - b_j).
 #[target_feature(enable = "avx2,fma")]
 fn multiply_doubles(left: &Limbs<Avx2>, right: &Limbs<Avx2>) -> Limbs<Avx2> {
     let mut diagonal = Columns::new();
-    for_each_limb!(i, { diagonal.add_product(i, left[i], right[i], HIGH_BASE) });
+    for_each_limb!(i, { diagonal.add_product(i, left[i].reload(), right[i].reload(), HIGH_BASE) });
     // Each diagonal term belongs to five consecutive columns.
     let (mut columns, mut prefix, mut suffix) = (Columns::new(), Column::new(), Column::new());
     for_each_limb!(i, {
@@ -315,13 +379,16 @@ fn multiply_doubles(left: &Limbs<Avx2>, right: &Limbs<Avx2>) -> Limbs<Avx2> {
         (columns.0[i], columns.0[2 * LIMB_COUNT - 1 - i]) = (prefix, suffix);
     });
     for_each_limb!(i, {
-        for_each_limb!(j, {
-            if j < i {
-                let left_difference = left[i].subtract_doubles(left[j]);
-                let right_difference = right[j].subtract_doubles(right[i]);
-                columns.add_product(i + j, left_difference, right_difference, SIGNED_HIGH_BASE);
-            }
-        });
+        if i > 0 {
+            let (left_limb, right_limb) = (left[i].reload(), right[i].reload());
+            for_each_limb!(j, {
+                if j < i {
+                    let left_difference = left_limb.subtract_doubles(left[j].reload());
+                    let right_difference = right_limb.subtract_doubles(right[j].reload());
+                    columns.subtract_product(i + j, left_difference, right_difference);
+                }
+            });
+        }
     });
     columns.fold()
 }
@@ -330,13 +397,14 @@ fn multiply_doubles(left: &Limbs<Avx2>, right: &Limbs<Avx2>) -> Limbs<Avx2> {
 fn square_doubles(limbs: &Limbs<Avx2>) -> Limbs<Avx2> {
     let mut columns = Columns::new();
     for_each_limb!(i, {
-        let doubled = limbs[i].add_doubles(limbs[i]);
+        let limb = limbs[i].reload();
+        let doubled = limb.add_doubles(limb);
         for_each_limb!(j, {
             if j < i {
-                columns.add_product(i + j, doubled, limbs[j], HIGH_BASE);
+                columns.add_product(i + j, doubled, limbs[j].reload(), HIGH_BASE);
             }
         });
-        columns.add_product(2 * i, limbs[i], limbs[i], HIGH_BASE);
+        columns.add_product(2 * i, limb, limb, HIGH_BASE);
     });
     columns.fold()
 }
@@ -377,9 +445,25 @@ impl Columns {
         let high = Avx2::broadcast_double(high_base).add_double_product(left, right);
         let correction = Avx2::broadcast_double(high_base + LOW_BASE).subtract_doubles(high);
         let low = correction.add_double_product(left, right);
-        self.0[index] = self.0[index].add(Column { sum: low, offset: LOW_BASE.to_bits() });
-        self.0[index + 1] =
-            self.0[index + 1].add(Column { sum: high, offset: high_base.to_bits() });
+        self.add_halves(index, low, high, high_base);
+    }
+
+    /// The product may have either sign.
+    #[inline(always)]
+    fn subtract_product(&mut self, index: usize, left: Avx2, right: Avx2) {
+        let high = Avx2::broadcast_double(SIGNED_HIGH_BASE).subtract_double_product(left, right);
+        let correction = Avx2::broadcast_double(SIGNED_HIGH_BASE + LOW_BASE).subtract_doubles(high);
+        let low = correction.subtract_double_product(left, right);
+        self.add_halves(index, low, high, SIGNED_HIGH_BASE);
+    }
+
+    /// The optimizer would postpone these additions, and spill their terms to the stack.
+    #[inline(always)]
+    fn add_halves(&mut self, index: usize, low: Avx2, high: Avx2, high_base: f64) {
+        for (index, sum, base) in [(index + 1, high, high_base), (index, low, LOW_BASE)] {
+            self.0[index] = self.0[index].add(Column { sum, offset: base.to_bits() });
+            self.0[index].sum.0 = with_avx2!(pin_value(self.0[index].sum.0));
+        }
     }
 
     /// Applies 2^255 = 19 to the upper five columns. A limb is then between -58 * 2^51 and

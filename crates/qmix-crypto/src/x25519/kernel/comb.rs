@@ -13,8 +13,6 @@ use super::vector::{ALL_LANES, FieldVector, LIMB_COUNT, LaneMask, with_features}
 
 /// The bit length of the scalars that [`ScalarVector::make_odd`] returns.
 const SCALAR_BITS: usize = 254;
-/// The entries from which one tree of selections chooses.
-const GROUP_ENTRY_COUNT: usize = 8;
 
 /// More combs mean a larger table and fewer doublings per multiplication.
 #[derive(Clone, Copy)]
@@ -171,32 +169,19 @@ pub(super) fn select_entry<V: FieldVector, const TOOTH_COUNT: usize>(
     index_bits: &[LaneMask; TOOTH_COUNT],
 ) -> Addend<V> {
     const { assert!(matches!(TOOTH_COUNT, 4 | 5)) };
-    let masks = [
-        V::expand_mask(index_bits[0]),
-        V::expand_mask(index_bits[1]),
-        V::expand_mask(index_bits[2]),
-        V::expand_mask(index_bits[3]),
-    ];
-    let (groups, _) = entries.as_chunks::<GROUP_ENTRY_COUNT>();
-    let mut selected = entries[0];
+    let (groups, _) = entries[..CombShape::<TOOTH_COUNT>::ENTRY_COUNT].as_chunks();
+    let masks =
+        [V::expand_mask(index_bits[0]), V::expand_mask(index_bits[1]), V::expand_mask(index_bits[2])];
+    let group_mask = V::expand_mask(index_bits[3]);
+    let mut selected = Addend([Reduced([group_mask; LIMB_COUNT]); 3]);
     for coordinate in 0..3 {
         for limb in 0..LIMB_COUNT {
-            let mut candidates = [masks[0]; 2];
-            for group in 0..groups.len() {
-                let mut pairs = [masks[0]; 4];
-                for pair in 0..4 {
-                    let if_clear = groups[group][2 * pair].0[coordinate].0[limb];
-                    let if_set = groups[group][2 * pair + 1].0[coordinate].0[limb];
-                    pairs[pair] = if_clear.select_expanded(masks[0], if_set);
-                }
-                let lower_half = pairs[0].select_expanded(masks[1], pairs[1]);
-                let upper_half = pairs[2].select_expanded(masks[1], pairs[3]);
-                candidates[group] = lower_half.select_expanded(masks[2], upper_half);
+            let mut value = V::select_limb(&groups[0], coordinate, limb, &masks);
+            if TOOTH_COUNT == 5 {
+                let if_set = V::select_limb(&groups[1], coordinate, limb, &masks);
+                value = value.select_expanded(group_mask, if_set);
             }
-            selected.0[coordinate].0[limb] = match groups.len() {
-                1 => candidates[0],
-                _ => candidates[0].select_expanded(masks[3], candidates[1]),
-            };
+            selected.0[coordinate].0[limb] = value;
         }
     }
     selected

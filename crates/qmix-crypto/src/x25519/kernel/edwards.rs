@@ -35,6 +35,9 @@ pub(super) struct ExtendedPoint<V> {
 #[derive(Clone, Copy)]
 pub(super) struct Addend<V: FieldVector>(pub(super) [Reduced<V>; 3]);
 
+/// The entries from which one tree of selections chooses.
+pub(super) type EntryGroup<V> = [Addend<V>; 8];
+
 /// An [`Addend`] whose coordinates are times z, with that z.
 pub(super) struct Operand<V: FieldVector>(Addend<V>, Reduced<V>);
 

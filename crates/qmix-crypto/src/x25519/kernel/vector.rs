@@ -4,6 +4,8 @@
 
 use zeroize::Zeroize;
 
+use super::edwards::EntryGroup;
+
 pub(super) const MAX_LANE_COUNT: usize = 8;
 pub(super) const LIMB_COUNT: usize = 5;
 
@@ -94,4 +96,18 @@ pub(super) trait FieldVector: Vector {
     fn multiply_small(limbs: &Limbs<Self>, factor: u32) -> Limbs<Self>;
     /// Adds 19 times `carry`, which is below 2^13.
     fn add_folded_carry(self, carry: Self) -> Self;
+
+    /// Returns one limb of the entry whose index has the bits of the expanded `masks`, with a binary
+    /// tree of selections over all `entries`.
+    #[inline(always)]
+    fn select_limb(entries: &EntryGroup<Self>, coordinate: usize, limb: usize, masks: &[Self; 3]) -> Self {
+        let mut pairs = [masks[0]; 4];
+        for pair in 0..4 {
+            let if_clear = entries[2 * pair].0[coordinate].0[limb];
+            let if_set = entries[2 * pair + 1].0[coordinate].0[limb];
+            pairs[pair] = if_clear.select_expanded(masks[0], if_set);
+        }
+        let lower_half = pairs[0].select_expanded(masks[1], pairs[1]);
+        lower_half.select_expanded(masks[2], pairs[2].select_expanded(masks[1], pairs[3]))
+    }
 }
