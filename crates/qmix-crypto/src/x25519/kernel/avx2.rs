@@ -184,7 +184,12 @@ fn pin_value(mut vector: __m256i) -> __m256i {
 /// Is the tree of [`FieldVector::select_limb`], whose first level blends from memory.
 #[inline]
 #[target_feature(enable = "avx2")]
-fn blend_entries(entries: &EntryGroup<Avx2>, coordinate: usize, limb: usize, masks: &[Avx2; 3]) -> __m256i {
+fn blend_entries(
+    entries: &EntryGroup<Avx2>,
+    coordinate: usize,
+    limb: usize,
+    masks: &[Avx2; 3],
+) -> __m256i {
     let first = &entries[0].0[coordinate].0[limb];
     let selected;
     // SAFETY: the target features include the instructions, which read one limb of each of `entries`.
@@ -334,15 +339,27 @@ impl FieldVector for Avx2 {
     }
 
     #[inline(always)]
-    fn select_limb(entries: &EntryGroup<Self>, coordinate: usize, limb: usize, masks: &[Self; 3]) -> Self {
+    fn select_limb(
+        entries: &EntryGroup<Self>,
+        coordinate: usize,
+        limb: usize,
+        masks: &[Self; 3],
+    ) -> Self {
         Self(with_avx2!(blend_entries(entries, coordinate, limb, masks)))
     }
 
     // Inlined products make a run of layers 25% slower on Zen 3. The attribute has no effect on a
     // function with target features, so it is on these callers.
-    #[inline(never)]
+    #[inline(always)]
     fn multiply_limbs(left: &Limbs<Self>, right: &Limbs<Self>) -> Limbs<Self> {
-        with_avx2!(multiply_doubles(left, right))
+        let mut product = [Self::broadcast(0); LIMB_COUNT];
+        Self::write_product(left, right, &mut product);
+        product
+    }
+
+    #[inline(never)]
+    fn write_product(left: &Limbs<Self>, right: &Limbs<Self>, product: &mut Limbs<Self>) {
+        with_avx2!(multiply_doubles(left, right, product))
     }
 
     #[inline(never)]
@@ -368,7 +385,7 @@ impl FieldVector for Avx2 {
 /// Takes 15 limb products instead of 25 (Scott, 2015), since
 /// a_i b_j + a_j b_i = a_i b_i + a_j b_j - (a_i - a_j) (b_i - b_j).
 #[target_feature(enable = "avx2,fma")]
-fn multiply_doubles(left: &Limbs<Avx2>, right: &Limbs<Avx2>) -> Limbs<Avx2> {
+fn multiply_doubles(left: &Limbs<Avx2>, right: &Limbs<Avx2>, product: &mut Limbs<Avx2>) {
     let mut diagonal = Columns::new();
     for_each_limb!(i, { diagonal.add_product(i, left[i].reload(), right[i].reload(), HIGH_BASE) });
     // Each diagonal term belongs to five consecutive columns.
@@ -390,7 +407,7 @@ fn multiply_doubles(left: &Limbs<Avx2>, right: &Limbs<Avx2>) -> Limbs<Avx2> {
             });
         }
     });
-    columns.fold()
+    *product = columns.fold();
 }
 
 #[target_feature(enable = "avx2,fma")]

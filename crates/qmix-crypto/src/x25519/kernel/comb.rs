@@ -99,14 +99,14 @@ impl<const TOOTH_COUNT: usize> CombShape<TOOTH_COUNT> {
                 let (index_bits, negated_lanes) =
                     encode_digits(std::array::from_fn(|tooth| digits[tooth * self.spacing]));
                 let entry = select_entry(comb, &index_bits);
-                sum = if offset + 1 == self.spacing && comb == 0 {
-                    ExtendedPoint::from_addend(&entry, negated_lanes)
+                if offset + 1 == self.spacing && comb == 0 {
+                    sum = ExtendedPoint::from_addend(&entry, negated_lanes);
                 } else {
-                    sum.add_affine(&entry, negated_lanes, comb + 1 < self.comb_count)
-                };
+                    sum.add_affine(&entry, negated_lanes, comb + 1 < self.comb_count);
+                }
             }
             if offset > 0 {
-                sum = sum.double_repeatedly(1);
+                sum.double_in_place(1);
             }
         }
         zeroize::Zeroize::zeroize(&mut positive_lanes);
@@ -170,8 +170,11 @@ pub(super) fn select_entry<V: FieldVector, const TOOTH_COUNT: usize>(
 ) -> Addend<V> {
     const { assert!(matches!(TOOTH_COUNT, 4 | 5)) };
     let (groups, _) = entries[..CombShape::<TOOTH_COUNT>::ENTRY_COUNT].as_chunks();
-    let masks =
-        [V::expand_mask(index_bits[0]), V::expand_mask(index_bits[1]), V::expand_mask(index_bits[2])];
+    let masks = [
+        V::expand_mask(index_bits[0]),
+        V::expand_mask(index_bits[1]),
+        V::expand_mask(index_bits[2]),
+    ];
     let group_mask = V::expand_mask(index_bits[3]);
     let mut selected = Addend([Reduced([group_mask; LIMB_COUNT]); 3]);
     for coordinate in 0..3 {

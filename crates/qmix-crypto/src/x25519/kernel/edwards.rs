@@ -109,23 +109,31 @@ impl<V: FieldVector> ExtendedPoint<V> {
         Self { x, y, z: Reduced::from_small(4).widen(), t: e.multiply(&h) }
     }
 
-    /// Doubles the points `count` times, at least once.
+    /// Returns the points doubled `count` times, at least once.
     #[inline(always)]
     pub(super) fn double_repeatedly(&self, count: usize) -> Self {
-        let Self { mut x, mut y, mut z, .. } = *self;
-        let mut remaining_count = count;
-        loop {
-            let (xx, yy) = (x.reduce().square(), y.reduce().square());
-            let (zz, sum_square) = (z.reduce().square(), x.add(&y).reduce().square());
+        let mut point = *self;
+        point.double_in_place(count);
+        point
+    }
+
+    #[inline(always)]
+    pub(super) fn double_in_place(&mut self, count: usize) {
+        for index in 0..count {
+            let (xx, yy) = (self.x.reduce().square(), self.y.reduce().square());
+            let (zz, sum_square) =
+                (self.z.reduce().square(), self.x.add(&self.y).reduce().square());
             let square_sum = yy.add(&xx);
-            let (h, g) = (square_sum.reduce(), yy.subtract(&xx).reduce());
-            let f = zz.add(&zz).add(&xx).subtract(&yy).reduce();
+            let h = square_sum.reduce();
             let e = sum_square.subtract(&square_sum).reduce();
-            (y, z, x) = (h.multiply(&g), f.multiply(&g), f.multiply(&e));
-            remaining_count -= 1;
+            let g = yy.subtract(&xx).reduce();
+            let f = zz.add(&zz).add(&xx).subtract(&yy).reduce();
+            h.write_product(&g, &mut self.y);
+            f.write_product(&g, &mut self.z);
+            f.write_product(&e, &mut self.x);
             // Only an addition reads t.
-            if remaining_count == 0 {
-                return Self { x, y, z, t: e.multiply(&h) };
+            if index + 1 == count {
+                e.write_product(&h, &mut self.t);
             }
         }
     }
@@ -134,23 +142,26 @@ impl<V: FieldVector> ExtendedPoint<V> {
     /// result must not be an operand of another addition.
     #[inline(always)]
     pub(super) fn add_affine(
-        &self,
+        &mut self,
         addend: &Addend<V>,
         negated_lanes: LaneMask,
         needs_t: bool,
-    ) -> Self {
+    ) {
         let [sum, difference, product] = &addend.0;
-        let c = self.t.reduce().multiply(product);
-        let a = self.y.subtract(&self.x).reduce().multiply(&difference.select(negated_lanes, sum));
-        let b = self.y.add(&self.x).reduce().multiply(&sum.select(negated_lanes, difference));
+        let (t, y_minus_x) = (self.t.reduce(), self.y.subtract(&self.x).reduce());
+        let y_plus_x = self.y.add(&self.x).reduce();
+        // These are c, a and b.
+        t.write_product(product, &mut self.t);
+        y_minus_x.write_product(&difference.select(negated_lanes, sum), &mut self.x);
+        y_plus_x.write_product(&sum.select(negated_lanes, difference), &mut self.y);
         let d = self.z.add(&self.z);
-        let (f, g) = (d.subtract(&c).reduce(), d.add(&c).reduce());
-        let (e, h) = (b.subtract(&a).reduce(), b.add(&a).reduce());
-        Self {
-            z: f.multiply(&g),
-            t: if needs_t { e.multiply(&h) } else { e.widen() },
-            x: f.select(negated_lanes, &g).multiply(&e),
-            y: g.select(negated_lanes, &f).multiply(&h),
+        let (f, g) = (d.subtract(&self.t).reduce(), d.add(&self.t).reduce());
+        let (e, h) = (self.y.subtract(&self.x).reduce(), self.y.add(&self.x).reduce());
+        f.write_product(&g, &mut self.z);
+        f.select(negated_lanes, &g).write_product(&e, &mut self.x);
+        g.select(negated_lanes, &f).write_product(&h, &mut self.y);
+        if needs_t {
+            e.write_product(&h, &mut self.t);
         }
     }
 
@@ -160,7 +171,9 @@ impl<V: FieldVector> ExtendedPoint<V> {
             // The general formula differs from the affine one only in this factor of z.
             let z = self.z.reduce().multiply(&other.z.reduce());
             let addend = Addend::from_coordinates(&other.x, &other.y, &other.t);
-            Self { z, ..*self }.add_affine(&addend, negated_lanes, true)
+            let mut sum = Self { z, ..*self };
+            sum.add_affine(&addend, negated_lanes, true);
+            sum
         })
     }
 

@@ -105,6 +105,11 @@ impl<V: FieldVector> Reduced<V> {
     }
 
     #[inline(always)]
+    pub(super) fn write_product(&self, other: &Self, product: &mut Unreduced<V>) {
+        V::write_product(&self.0, &other.0, &mut product.0);
+    }
+
+    #[inline(always)]
     pub(super) fn square(&self) -> Unreduced<V> {
         Unreduced(V::square_limbs(&self.0))
     }

@@ -124,7 +124,7 @@ fn find_small_order_sums<V: FieldVector>(
     with_features!(V, {
         let mut sum = ExtendedPoint::<V>::get_neutral();
         for window in (0..FULL_WINDOW_COUNT).rev() {
-            sum = sum.double_repeatedly(WINDOW_BITS);
+            sum.double_in_place(WINDOW_BITS);
             for (index, table) in tables.chunks(SHAPE.get_table_length()).enumerate() {
                 let (scalar, window_count) = (&scalars[index], coefficients[index].1);
                 if window >= window_count {
@@ -136,7 +136,7 @@ fn find_small_order_sums<V: FieldVector>(
                     digits[digit] = scalar.test_bit(window * WINDOW_BITS + digit + 1);
                 }
                 let (index_bits, negated_lanes) = encode_digits(digits);
-                sum = sum.add_affine(&select_entry(table, &index_bits), negated_lanes, true);
+                sum.add_affine(&select_entry(table, &index_bits), negated_lanes, true);
             }
         }
         // Of the points of prime order, only the neutral one has x = 0.

@@ -92,6 +92,11 @@ pub(super) trait FieldVector: Vector {
     fn unpack_limbs(limbs: &Limbs<Self>) -> Limbs<Self>;
 
     fn multiply_limbs(left: &Limbs<Self>, right: &Limbs<Self>) -> Limbs<Self>;
+    /// Like [`Self::multiply_limbs`]. If that is a call, this spares the caller a copy of the result.
+    #[inline(always)]
+    fn write_product(left: &Limbs<Self>, right: &Limbs<Self>, product: &mut Limbs<Self>) {
+        *product = Self::multiply_limbs(left, right);
+    }
     fn square_limbs(limbs: &Limbs<Self>) -> Limbs<Self>;
     fn multiply_small(limbs: &Limbs<Self>, factor: u32) -> Limbs<Self>;
     /// Adds 19 times `carry`, which is below 2^13.
@@ -100,7 +105,12 @@ pub(super) trait FieldVector: Vector {
     /// Returns one limb of the entry whose index has the bits of the expanded `masks`, with a binary
     /// tree of selections over all `entries`.
     #[inline(always)]
-    fn select_limb(entries: &EntryGroup<Self>, coordinate: usize, limb: usize, masks: &[Self; 3]) -> Self {
+    fn select_limb(
+        entries: &EntryGroup<Self>,
+        coordinate: usize,
+        limb: usize,
+        masks: &[Self; 3],
+    ) -> Self {
         let mut pairs = [masks[0]; 4];
         for pair in 0..4 {
             let if_clear = entries[2 * pair].0[coordinate].0[limb];
