@@ -5,15 +5,16 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// The least number of bytes that a pass copies, hashes or encrypts in one task of rayon. A pass over
 /// less than twice as much stays on the calling thread.
 const MIN_TASK_BYTES: usize = 3 << 20;
 /// The least number of tasks of [`map_with_workers`] for each thread that it uses.
 const MIN_THREAD_TASK_COUNT: usize = 2;
-/// After this time without a worker's result, the caller repeats that task.
-const WORKER_TIMEOUT: Duration = Duration::from_millis(10);
+/// The caller repeats a worker's task once it has waited this long, and as long as it has taken so far.
+/// On a saturated machine every thread is slow, and a repetition would only add work.
+const MIN_WORKER_TIMEOUT: Duration = Duration::from_millis(10);
 
 /// Returns the argument of rayon's `with_min_len` for a pass over items of `item_byte_count` bytes.
 pub fn get_min_task_length(item_byte_count: usize) -> usize {
@@ -43,7 +44,7 @@ pub(crate) fn map_with_workers<Output: Send + 'static>(
     function: impl Fn(usize) -> Output + Send + Sync + 'static,
 ) -> Vec<Output> {
     let tasks = Arc::new(Tasks { function, count, next_index: AtomicUsize::new(0) });
-    let (sender, receiver) = mpsc::channel();
+    let (start, (sender, receiver)) = (Instant::now(), mpsc::channel());
     for _ in 1..(count / MIN_THREAD_TASK_COUNT).min(rayon::current_num_threads()) {
         // A worker that is still queued must not keep the function's secrets.
         let (tasks, sender) = (Arc::downgrade(&tasks), sender.clone());
@@ -56,7 +57,7 @@ pub(crate) fn map_with_workers<Output: Send + 'static>(
     let mut outputs = Vec::from_iter((0..count).map(|_| None));
     while let Some(missing_index) = outputs.iter().position(Option::is_none) {
         let (index, output) = (tasks.run_next())
-            .or_else(|| receiver.recv_timeout(WORKER_TIMEOUT).ok())
+            .or_else(|| receiver.recv_timeout(start.elapsed().max(MIN_WORKER_TIMEOUT)).ok())
             .unwrap_or_else(|| (missing_index, (tasks.function)(missing_index)));
         outputs[index] = Some(output);
     }
