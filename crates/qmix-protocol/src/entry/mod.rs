@@ -193,14 +193,9 @@ impl Entry {
         self.epoch_timer.age.poll(context, self.open.epoch);
         self.poll_collecting_batch(context, view);
         self.poll_closures(context, view);
-        let has_reported = self.reporters.contains(context.own_index());
-        self.admission.poll(
-            context,
-            view,
-            self.lanes.has_waiting_packets(),
-            has_reported,
-            |lane| self.lanes.count_unbatched_packets(lane),
-        );
+        self.admission.poll(context, view, self.lanes.has_waiting_packets(), |lane| {
+            self.lanes.count_unbatched_packets(lane)
+        });
         let own_height = self.lanes.get_open_epoch().find_awaiting_height();
         self.admission
             .progress

@@ -16,7 +16,8 @@ const UPDATE_INTERVAL: Duration = Duration::from_secs(5);
 /// A limit that the load has reached.
 pub(super) struct Restriction<'a> {
     pub is_refusing_all: bool,
-    pub slowest_group: Option<usize>,
+    /// The groups that cause the limit. A slow member of another group delays nothing.
+    pub slow_groups: &'a [usize],
     pub groups: &'a [GroupHealth],
 }
 
@@ -24,7 +25,8 @@ impl Restriction<'_> {
     fn describe(&self) -> String {
         let effect = if self.is_refusing_all { "refuses all tips" } else { "limits new tips" };
         let mut causes = String::new();
-        for (group, health) in self.groups.iter().enumerate() {
+        for &group in self.slow_groups {
+            let health = self.groups.get(group).copied().unwrap_or_default();
             for (resource, members) in Resource::ALL.iter().zip(health.slow_members) {
                 if !members.is_empty() {
                     let indexes = Vec::from_iter(members.iter().map(|member| member.0));
@@ -35,14 +37,13 @@ impl Restriction<'_> {
                     );
                 }
             }
-        }
-        if causes.is_empty() {
-            let stage = (self.slowest_group)
-                .map_or("the entry group's agreement".into(), |group| format!("group {group}"));
-            causes = format!(
-                "; {stage} is slow, but no member finds its own processor, disk or link slow: \
-                 check the uplinks, their loss and admission_rate"
-            );
+            if health.slow_members.iter().all(|members| members.is_empty()) {
+                _ = write!(
+                    causes,
+                    "; group {group} is slow, but no member finds its own processor, disk or link \
+                     slow: check the uplinks, their loss and admission_rate"
+                );
+            }
         }
         format!("the cascade {effect}, which would be late{causes}")
     }

@@ -19,6 +19,7 @@ mod pipeline;
 mod progress;
 mod recent_rates;
 mod shedding;
+mod stage;
 
 use std::time::Duration;
 
@@ -272,7 +273,6 @@ impl Admission {
         context: &mut Context,
         view: &View,
         has_waiting_packets: bool,
-        has_reported: bool,
         count_unbatched: impl Fn(MemberIndex) -> u64,
     ) {
         let elapsed = context.now.since(std::mem::replace(&mut self.updated_at, context.now));
@@ -297,19 +297,13 @@ impl Admission {
         // The controller's clock stops during an outage or a pause of this process, because that time
         // would count as the cost of a packet.
         let is_measurable = view.unavailable.is_none() && elapsed < RATE_TIME_CONSTANT;
-        let is_awaiting_decision = has_waiting_packets && has_reported;
-        self.update_proposed_rate(
-            context,
-            view,
-            elapsed * is_measurable.into(),
-            is_awaiting_decision,
-        );
+        self.update_proposed_rate(context, view, elapsed * is_measurable.into());
         self.update_rate_limits(context, view);
         self.update_count_limits(context);
         self.update_min_priority(context, view);
-        let restriction = self.is_restricted(context).then(|| Restriction {
+        let restriction = self.is_restricted(context).then_some(Restriction {
             is_refusing_all: self.is_closed(),
-            slowest_group: self.controller.slowest_group,
+            slow_groups: &self.controller.slow_groups,
             groups: &view.groups,
         });
         self.alarm.poll(context, restriction);
@@ -339,14 +333,8 @@ impl Admission {
     }
 
     /// The nominal rate does not depend on the load of other lanes, so f flooding lanes cannot lower it.
-    fn update_proposed_rate(
-        &mut self,
-        context: &Context,
-        view: &View,
-        elapsed: Duration,
-        is_awaiting_decision: bool,
-    ) {
-        let (config, is_restricted) = (&context.config, self.is_restricted(context));
+    fn update_proposed_rate(&mut self, context: &Context, view: &View, elapsed: Duration) {
+        let config = &context.config;
         self.limits.nominal_rate =
             config.compute_lane_rate_at_delay(&config.directory, view.link_delay);
         let load = Load {
@@ -354,10 +342,7 @@ impl Admission {
             link_delay: view.link_delay,
             fault_count: context.committee().fault_count(),
             unbatched_count: self.lanes.iter().map(|usage| usage.unbatched_count).sum(),
-            recent_rate: self.lanes.iter().map(|usage| usage.recent_rate).sum(),
             max_rate: self.limits.nominal_rate * self.lanes.len() as f64,
-            is_awaiting_decision,
-            is_restricted,
         };
         let total_rate = self.controller.update_rate_limit(elapsed, &load, |group| {
             let certified_batch = view.groups.get(group).map(|health| health.certified_batch);
