@@ -1,6 +1,7 @@
 # One controller for slow members
 
-This replaces the window of `static-capacity.md` and `admission-control.md`.
+This replaces the window of `static-capacity.md` and `admission-control.md`. The queueing model of the first sections was in turn replaced by
+[a limit from the throughput](#a-limit-from-the-throughput).
 
 ## Problem
 
@@ -65,3 +66,51 @@ and the alarm named the disks. The tips in flight took up to 46.8 s.
   constant of 10 s for a rise, the test's run stays within 25% and above 90% of the capacity; with 6 s it kept 87%.
 - **Processors that are far too slow from the start,** with two stalling members: 33 s. No batch has measured them yet.
 - **Members that withhold only their reports** are no slow machines. Nothing shows them before a report is due.
+
+# A limit from the throughput
+
+## Problem
+
+Between machines, the model reacted to single slow batches, and then for far too long. On the worst links at 1,967 tips/s it cut to its floor although no tip had
+taken over 29.2 s from its receipt, and stayed at 25 to 40% for 20 s. It saved 72%, where a build without it saved all on the same machines.
+
+The simulator had not shown that, because its batches vary by about 1 s and real ones by 7 s. It also takes a minute per run. So I wrote a
+queueing model with log-normal times, whose medians and maxima resemble those runs'. It reproduced the cut, and runs in a millisecond. Three causes:
+
+- The first refusal lowered the target by 3.5 s and raised all cost estimates at once.
+- The limit rose with a time constant of 10 s, so a cut for one batch lasted for five.
+- A cost's error was multiplied by the up to 14 batches of the prediction.
+
+## Options
+
+Each cell has the percentages of the load that were saved, and that were saved but late, over 40 seeds. In the last three columns, a group needs 2.1 or 1.3 times the batch
+interval for a full batch, during 120 of 210 s.
+
+| Controller | Busy, near links | Worst links | Entry, 2.1 | Exit, 1.3 | All groups, 1.3 |
+|---|---|---|---|---|---|
+| The model with two modes | 90.1; 0 | 85.5; 0 | 59.7; 3.0 | 78.3; 0.5 | 71.5; 2.0 |
+| One mode, constants by hand | 96.7; 0 | 94.3; 0.2 | 60.5; 6.6 | 80.9; 3.3 | 72.1; 5.4 |
+| One mode, constants from a random search | 97.2; 0 | 97.1; 0.2 | 62.1; 4.6 | 82.4; 1.7 | 76.8; 4.3 |
+| Throughput and Little's law (chosen) | 96.9; 0 | 97.4; 0.2 | 62.4; 4.0 | 82.7; 1.1 | 76.0; 4.9 |
+
+The chosen one needs no bisection and no model of a queue. **It trades late tips at a large slowdown's onset for far fewer needless refusals.** The old one
+was earlier there partly because it was already cutting. Shedding (`request-priorities.md`) now takes the early, uncertain part where there is another cascade.
+
+The searches of both designs moved the rise to its lower bound of 1 s, which I had not expected: the gateways' buckets already smooth the limit. Changing any one constant by a fifth
+of its range moved the search's loss by at most 5%. `controller/tests.rs` has a simpler form of that model.
+
+## What failed
+
+| Attempt | Outcome |
+|---|---|
+| One mode with a rise of 10 s, in the simulator | 33.6 s under a false bandwidth, against 28.6 s |
+| Forgetting the capacity once the queue has drained | In the model, the rate cycled between 30 and 93% of the load. |
+| A throughput over a fixed 7 s | A slow member finishes four batches together, which doubled the estimate. The time constant now grows with the batches' time. |
+| Costs alone for slow disks | Refusals came after over 10 s. Writes delay an empty batch as much as a full one, so they now close the cascade directly. |
+| Proportional to the observed delay (on paper) | The exit's delay shows a change of the rate 20 s later, so any useful gain oscillates. |
+
+## What remains
+
+Tips in flight are still late when a member becomes much too slow: a group proves that after 7 to 9 s. In the simulator at 2,800 tips/s beside two
+faulty members, a middle member with 0.45 cores gave 33.9 s, and an exit member with 0.75 cores under `flood` 38.3 s. The old model gave 32.9 and 39.4 s, and saved 63 and 55%
+instead of 68 and 65%. Those runs had the throughput over a fixed 7 s.
