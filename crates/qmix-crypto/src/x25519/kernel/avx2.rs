@@ -181,7 +181,7 @@ fn pin_value(mut vector: __m256i) -> __m256i {
     vector
 }
 
-/// Is the tree of [`FieldVector::select_limb`], whose first level blends from memory.
+/// Implements [`FieldVector::select_limb`]. Its first level blends from memory, which saves four loads.
 #[inline]
 #[target_feature(enable = "avx2")]
 fn blend_entries(
@@ -348,8 +348,6 @@ impl FieldVector for Avx2 {
         Self(with_avx2!(blend_entries(entries, coordinate, limb, masks)))
     }
 
-    // Inlined products make a run of layers 25% slower on Zen 3. The attribute has no effect on a
-    // function with target features, so it is on these callers.
     #[inline(always)]
     fn multiply_limbs(left: &Limbs<Self>, right: &Limbs<Self>) -> Limbs<Self> {
         let mut product = [Self::broadcast(0); LIMB_COUNT];
@@ -357,6 +355,8 @@ impl FieldVector for Avx2 {
         product
     }
 
+    // Inlined products make a run of layers 25% slower on Zen 3. The attribute has no effect on a
+    // function with target features, so it is on these callers.
     #[inline(never)]
     fn write_product(left: &Limbs<Self>, right: &Limbs<Self>, product: &mut Limbs<Self>) {
         with_avx2!(multiply_doubles(left, right, product))
