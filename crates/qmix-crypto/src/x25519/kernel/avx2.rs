@@ -348,23 +348,16 @@ impl FieldVector for Avx2 {
         Self(with_avx2!(blend_entries(entries, coordinate, limb, masks)))
     }
 
-    #[inline(always)]
-    fn multiply_limbs(left: &Limbs<Self>, right: &Limbs<Self>) -> Limbs<Self> {
-        let mut product = [Self::broadcast(0); LIMB_COUNT];
-        Self::write_product(left, right, &mut product);
-        product
-    }
-
     // Inlined products make a run of layers 25% slower on Zen 3. The attribute has no effect on a
     // function with target features, so it is on these callers.
     #[inline(never)]
-    fn write_product(left: &Limbs<Self>, right: &Limbs<Self>, product: &mut Limbs<Self>) {
+    fn multiply_limbs(left: &Limbs<Self>, right: &Limbs<Self>, product: &mut Limbs<Self>) {
         with_avx2!(multiply_doubles(left, right, product))
     }
 
     #[inline(never)]
-    fn square_limbs(limbs: &Limbs<Self>) -> Limbs<Self> {
-        with_avx2!(square_doubles(limbs))
+    fn square_limbs(limbs: &Limbs<Self>, square: &mut Limbs<Self>) {
+        with_avx2!(square_doubles(limbs, square))
     }
 
     #[inline(always)]
@@ -411,7 +404,7 @@ fn multiply_doubles(left: &Limbs<Avx2>, right: &Limbs<Avx2>, product: &mut Limbs
 }
 
 #[target_feature(enable = "avx2,fma")]
-fn square_doubles(limbs: &Limbs<Avx2>) -> Limbs<Avx2> {
+fn square_doubles(limbs: &Limbs<Avx2>, square: &mut Limbs<Avx2>) {
     let mut columns = Columns::new();
     for_each_limb!(i, {
         let limb = limbs[i].reload();
@@ -423,7 +416,7 @@ fn square_doubles(limbs: &Limbs<Avx2>) -> Limbs<Avx2> {
         });
         columns.add_product(2 * i, limb, limb, HIGH_BASE);
     });
-    columns.fold()
+    *square = columns.fold();
 }
 
 /// A wrapping sum of halves of limb products.
@@ -537,7 +530,9 @@ mod tests {
                     factor.multiply(&other).reduce().encode()[0],
                     multiply_reference(left, right)
                 );
-                for limb in Avx2::multiply_limbs(&factor.0, &other.0) {
+                let mut product = factor.0;
+                Avx2::multiply_limbs(&factor.0, &other.0, &mut product);
+                for limb in product {
                     assert!(limb.to_lanes()[0] < 1 << 59, "{left:x?} times {right:x?}");
                 }
             }

@@ -120,9 +120,12 @@ impl<V: FieldVector> ExtendedPoint<V> {
     #[inline(always)]
     pub(super) fn double_in_place(&mut self, count: usize) {
         for index in 0..count {
-            let (xx, yy) = (self.x.reduce().square(), self.y.reduce().square());
-            let (zz, sum_square) =
-                (self.z.reduce().square(), self.x.add(&self.y).reduce().square());
+            // Each square replaces a coordinate.
+            self.x.add(&self.y).reduce().write_square(&mut self.t);
+            self.x.reduce().write_square(&mut self.x);
+            self.y.reduce().write_square(&mut self.y);
+            self.z.reduce().write_square(&mut self.z);
+            let Self { x: xx, y: yy, z: zz, t: sum_square } = *self;
             let square_sum = yy.add(&xx);
             let h = square_sum.reduce();
             let e = sum_square.subtract(&square_sum).reduce();

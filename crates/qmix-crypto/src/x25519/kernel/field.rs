@@ -101,17 +101,26 @@ impl<V: FieldVector> Reduced<V> {
 
     #[inline(always)]
     pub(super) fn multiply(&self, other: &Self) -> Unreduced<V> {
-        Unreduced(V::multiply_limbs(&self.0, &other.0))
+        let mut product = Unreduced([V::broadcast(0); LIMB_COUNT]);
+        self.write_product(other, &mut product);
+        product
     }
 
     #[inline(always)]
     pub(super) fn write_product(&self, other: &Self, product: &mut Unreduced<V>) {
-        V::write_product(&self.0, &other.0, &mut product.0);
+        V::multiply_limbs(&self.0, &other.0, &mut product.0);
     }
 
     #[inline(always)]
     pub(super) fn square(&self) -> Unreduced<V> {
-        Unreduced(V::square_limbs(&self.0))
+        let mut square = Unreduced([V::broadcast(0); LIMB_COUNT]);
+        self.write_square(&mut square);
+        square
+    }
+
+    #[inline(always)]
+    pub(super) fn write_square(&self, square: &mut Unreduced<V>) {
+        V::square_limbs(&self.0, &mut square.0);
     }
 
     /// `factor` must be below 2^20.

@@ -144,7 +144,7 @@ impl FieldVector for Ifma {
     }
 
     #[inline(always)]
-    fn multiply_limbs(left: &Limbs<Self>, right: &Limbs<Self>) -> Limbs<Self> {
+    fn multiply_limbs(left: &Limbs<Self>, right: &Limbs<Self>, product: &mut Limbs<Self>) {
         // The high half of a limb product has weight 2^52, twice that of the next column. So the
         // high halves are accumulated first and doubled, and the low halves are added on top.
         let mut columns = [ZERO_VECTOR; 2 * LIMB_COUNT];
@@ -159,11 +159,11 @@ impl FieldVector for Ifma {
                 columns[i + j] = columns[i + j].add_low_product(left[i], right[j]);
             }
         }
-        fold_columns(&columns)
+        *product = fold_columns(&columns);
     }
 
     #[inline(always)]
-    fn square_limbs(limbs: &Limbs<Self>) -> Limbs<Self> {
+    fn square_limbs(limbs: &Limbs<Self>, square: &mut Limbs<Self>) {
         // The terms have weights 4 (high halves of cross products), 2 and 1, in that order.
         let mut columns = [ZERO_VECTOR; 2 * LIMB_COUNT];
         for i in 0..LIMB_COUNT {
@@ -182,7 +182,7 @@ impl FieldVector for Ifma {
         for i in 0..LIMB_COUNT {
             columns[2 * i] = columns[2 * i].add_low_product(limbs[i], limbs[i]);
         }
-        fold_columns(&columns)
+        *square = fold_columns(&columns);
     }
 
     #[inline(always)]

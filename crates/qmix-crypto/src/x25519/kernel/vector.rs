@@ -91,13 +91,9 @@ pub(super) trait FieldVector: Vector {
     fn pack_limbs(limbs: &Limbs<Self>) -> Limbs<Self>;
     fn unpack_limbs(limbs: &Limbs<Self>) -> Limbs<Self>;
 
-    fn multiply_limbs(left: &Limbs<Self>, right: &Limbs<Self>) -> Limbs<Self>;
-    /// Like [`Self::multiply_limbs`]. If that is a call, this spares the caller a copy of the result.
-    #[inline(always)]
-    fn write_product(left: &Limbs<Self>, right: &Limbs<Self>, product: &mut Limbs<Self>) {
-        *product = Self::multiply_limbs(left, right);
-    }
-    fn square_limbs(limbs: &Limbs<Self>) -> Limbs<Self>;
+    /// These write their results in place, because the caller would copy a returned one.
+    fn multiply_limbs(left: &Limbs<Self>, right: &Limbs<Self>, product: &mut Limbs<Self>);
+    fn square_limbs(limbs: &Limbs<Self>, square: &mut Limbs<Self>);
     fn multiply_small(limbs: &Limbs<Self>, factor: u32) -> Limbs<Self>;
     /// Adds 19 times `carry`, which is below 2^13.
     fn add_folded_carry(self, carry: Self) -> Self;
