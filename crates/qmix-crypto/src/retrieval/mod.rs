@@ -3,6 +3,10 @@
 //! The field is GF(2)\[x\] / (x^4 + x + 1), and each byte holds two elements, the first in its low
 //! half. Member `i` has the evaluation point `i + 1`.
 
+#[cfg(target_arch = "x86_64")]
+mod gfni;
+mod portable;
+
 use rand::CryptoRng;
 use zeroize::Zeroizing;
 
@@ -11,10 +15,16 @@ pub const BLOCK_BYTES: usize = 1024;
 pub type Block = [u8; BLOCK_BYTES];
 
 const FIELD_SIZE: usize = 16;
-/// The blocks that all queries of a scan read in turn. They fit in a core's second-level cache.
-const CHUNK_BLOCK_COUNT: usize = 384;
-/// An accumulator is loaded and stored once for this many blocks.
-const GROUP_BLOCK_COUNT: usize = 4;
+
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+struct AlignedBlock(Block);
+
+/// Returns the element of `query` for the row with `row_index`.
+#[inline(always)]
+fn get_factor(query: &[u8], row_index: u32) -> usize {
+    usize::from(query[row_index as usize / 2] >> (row_index % 2 * 4) & 15)
+}
 
 /// Multiplies both elements of `byte` by `factor`, without branches.
 #[inline(always)]
@@ -79,50 +89,12 @@ pub fn combine_answers(answers: &[(usize, &[u8])]) -> Vec<u8> {
 
 /// Returns, for each of `queries`, the sum of each of `blocks` times the query's element for the row
 /// index of that block. Every query must cover those indexes.
-///
-/// Blocks with equal factors are added first, so there are only 15 products for each query.
-#[multiversion::multiversion(targets("x86_64+avx512f+avx512bw", "x86_64+avx2"))]
 pub fn scan_column(blocks: &[(u32, &Block)], queries: &[&[u8]]) -> Vec<Block> {
-    let mut accumulators = vec![[AlignedBlock([0; BLOCK_BYTES]); FIELD_SIZE]; queries.len()];
-    let mut copies = vec![AlignedBlock([0; BLOCK_BYTES]); CHUNK_BLOCK_COUNT + 1];
-    for chunk in blocks.chunks(CHUNK_BLOCK_COUNT) {
-        // Independent copies overlap their cache misses, and no later load crosses a cache line.
-        copies.iter_mut().zip(chunk).for_each(|(copy, (_, block))| copy.0 = **block);
-        for (query, sums) in queries.iter().zip(&mut accumulators) {
-            const ZERO_INDEX: u16 = CHUNK_BLOCK_COUNT as u16;
-            let mut indexes = [[0; CHUNK_BLOCK_COUNT + GROUP_BLOCK_COUNT]; FIELD_SIZE];
-            let mut counts = [0; FIELD_SIZE];
-            for (index, &(row, _)) in (0..).zip(chunk) {
-                let factor = usize::from(query[row as usize / 2] >> (row % 2 * 4) & 15);
-                indexes[factor][counts[factor]] = index;
-                counts[factor] += 1;
-            }
-            for ((sum, indexes), count) in sums.iter_mut().zip(&mut indexes).zip(counts).skip(1) {
-                indexes[count..count + GROUP_BLOCK_COUNT].fill(ZERO_INDEX);
-                let groups = indexes.as_chunks::<GROUP_BLOCK_COUNT>().0;
-                for group in &groups[..count.div_ceil(GROUP_BLOCK_COUNT)] {
-                    add_blocks(&mut sum.0, group.map(|index| &copies[usize::from(index)].0));
-                }
-            }
-        }
+    #[cfg(target_arch = "x86_64")]
+    if let Some(sums) = gfni::scan_column(blocks, queries) {
+        return sums;
     }
-    let combine_sums = |sums: &[AlignedBlock; FIELD_SIZE]| {
-        let mut block = [0; BLOCK_BYTES];
-        (0..).zip(sums).for_each(|(factor, sum)| add_product(&mut block, &sum.0, factor));
-        block
-    };
-    accumulators.iter().map(combine_sums).collect()
-}
-
-#[derive(Clone, Copy)]
-#[repr(align(64))]
-struct AlignedBlock(Block);
-
-#[inline(always)]
-fn add_blocks(sum: &mut Block, [first, second, third, fourth]: [&Block; GROUP_BLOCK_COUNT]) {
-    for index in 0..BLOCK_BYTES {
-        sum[index] ^= first[index] ^ second[index] ^ third[index] ^ fourth[index];
-    }
+    portable::scan_column(blocks, queries)
 }
 
 #[cfg(test)]
@@ -147,11 +119,11 @@ mod tests {
 
     #[test]
     fn any_three_answers_decode_every_row() {
-        let (rng, row_count) = (&mut ChaCha20Rng::seed_from_u64(1), 2 * CHUNK_BLOCK_COUNT + 3);
+        let (rng, row_count) = (&mut ChaCha20Rng::seed_from_u64(1), 771);
         let mut rows = vec![[0; BLOCK_BYTES]; row_count];
         rng.fill_bytes(rows.as_flattened_mut());
         let blocks = Vec::from_iter((0..).zip(&rows));
-        for row_index in [0, 1, CHUNK_BLOCK_COUNT, row_count - 1] {
+        for row_index in [0, 1, 384, row_count - 1] {
             let shares = share_query(rng, row_index, row_count, 7, 2);
             let answers = scan_column(&blocks, &Vec::from_iter(shares.iter().map(Vec::as_slice)));
             for members in (0_u8..128).filter(|set| matches!(set.count_ones(), 2 | 3)) {
@@ -159,6 +131,29 @@ mod tests {
                 let selected = Vec::from_iter(indexes.map(|index| (index, &answers[index][..])));
                 assert_eq!(combine_answers(&selected) == rows[row_index], selected.len() == 3);
             }
+        }
+    }
+
+    /// The lengths are around the sizes of the kernels' groups and chunks.
+    #[test]
+    fn both_kernels_compute_the_sum_of_products() {
+        let rng = &mut ChaCha20Rng::seed_from_u64(2);
+        let (mut rows, mut queries) = (vec![[0; BLOCK_BYTES]; 771], [[0; 500]; 3]);
+        rng.fill_bytes(rows.as_flattened_mut());
+        rng.fill_bytes(queries.as_flattened_mut());
+        let queries = queries.each_ref().map(|query| &query[..]);
+        for block_count in [0, 1, 15, 16, 17, 33, 384, 385, 771] {
+            let row_indexes = std::iter::repeat_with(|| rng.next_u32() % 1000);
+            let blocks = Vec::from_iter(row_indexes.zip(&rows[..block_count]));
+            let expected_sums = queries.map(|query| {
+                let mut sum = [0; BLOCK_BYTES];
+                for &(row_index, block) in &blocks {
+                    add_product(&mut sum, block, get_factor(query, row_index) as u8);
+                }
+                sum
+            });
+            assert!(scan_column(&blocks, &queries) == expected_sums, "{block_count} blocks");
+            assert!(portable::scan_column(&blocks, &queries) == expected_sums, "{block_count} blocks");
         }
     }
 
