@@ -60,7 +60,8 @@ fn scan_groups(blocks: &[(u32, &Block)], queries: &[&[u8]]) -> Vec<Block> {
             }
             let mut vectors = [[_mm512_setzero_si512(); 2]; GROUP_PAIR_COUNT];
             for (vectors, [(_, first), (_, second)]) in vectors.iter_mut().zip(group) {
-                *vectors = transpose_elements([load_vector(first, step), load_vector(second, step)]);
+                *vectors =
+                    transpose_elements([load_vector(first, step), load_vector(second, step)]);
             }
             for (sums, matrices) in sums.iter_mut().zip(&matrices) {
                 let mut totals = load_pair(sums, step);

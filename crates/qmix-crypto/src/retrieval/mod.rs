@@ -153,7 +153,10 @@ mod tests {
                 sum
             });
             assert!(scan_column(&blocks, &queries) == expected_sums, "{block_count} blocks");
-            assert!(portable::scan_column(&blocks, &queries) == expected_sums, "{block_count} blocks");
+            assert!(
+                portable::scan_column(&blocks, &queries) == expected_sums,
+                "{block_count} blocks"
+            );
         }
     }
 

@@ -75,6 +75,7 @@ impl Agent {
         let relays = placement.list_relays(machine);
         let client_config =
             placement.spec.write_files(data_directory, &placement.relay_addresses, &relays)?;
+        super::replies::preload_replies(scenario, &placement, data_directory, &relays)?;
         let header = Header::new(scenario, &placement, machine);
         let (recorder, writer) = Recorder::start(output_directory, &header)?;
         let agent = Arc::new(Self {

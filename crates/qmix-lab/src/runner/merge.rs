@@ -384,6 +384,9 @@ pub(crate) fn collect_measurements<'a>(
     result.min_admission_rate = rates.iter().copied().min().unwrap_or(0);
     result.admission_rate = compute_median(rates);
     result.replies = scenario.replies.is_some().then(|| reply_results.summarize_results());
+    if let Some(replies) = result.replies.filter(|replies| replies.missing_count > 0) {
+        result.failures.push(format!("{} saved replies are in no file", replies.missing_count));
+    }
     let summarize_stage = |(stage, mut durations): (&String, Vec<f32>)| {
         (stage.clone(), Percentiles::compute(&mut durations))
     };

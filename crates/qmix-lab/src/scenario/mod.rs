@@ -205,6 +205,9 @@ pub struct Outsiders {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Replies {
+    /// The replies on the exit members' disks at the start. Each 262,144 take the file of one epoch, in
+    /// which no reply is posted.
+    pub preloaded_count: usize,
     /// Points of (second, replies per second), like `rate`. The mailboxes reply in turn.
     pub post_rate: Vec<[f64; 2]>,
     /// Points of (second, checks per second).
@@ -214,7 +217,12 @@ pub struct Replies {
 
 impl Default for Replies {
     fn default() -> Self {
-        Self { post_rate: Vec::new(), check_rate: Vec::new(), max_check_seconds: 5.0 }
+        Self {
+            preloaded_count: 0,
+            post_rate: Vec::new(),
+            check_rate: Vec::new(),
+            max_check_seconds: 5.0,
+        }
     }
 }
 

@@ -65,7 +65,9 @@ impl FileBuilder {
             page.certificate.statement;
         let (batch, page_index) = self.next_page;
         self.next_page = if is_last_page { (batch.next(), 0) } else { (batch, page_index + 1) };
-        if version < directory.find_reply_cascade(self.cascade)?.added_version {
+        // Only the files that a load test has preloaded can be ahead of the batches.
+        let has_file = self.previous_header.is_some_and(|header| header.epoch >= position.epoch);
+        if has_file || version < directory.find_reply_cascade(self.cascade)?.added_version {
             return None;
         }
         let (network, cascade) = (directory.network, self.cascade.0);

@@ -129,12 +129,24 @@ impl ReplyLog {
             return Err(ReplyFileError::WrongReplies(file.header().epoch));
         }
         self.raise_head(&file.certificate)?;
+        self.keep_file(file);
+        Ok(())
+    }
+
+    /// Returns the log as it will be once `file`, which follows the head, is certified. Verifies nothing.
+    pub fn dangerously_predict_log(&self, file: Arc<ReplyFile>) -> Self {
+        let mut log = Self { head: Some(*file.header()), ..self.clone() };
+        log.drop_expired_files();
+        log.keep_file(file);
+        log
+    }
+
+    fn keep_file(&mut self, file: Arc<ReplyFile>) {
         if self.is_missing(file.header().epoch) {
             let tagged_count =
                 file.replies.iter().filter(|item| item.tag != ReplyTag::NONE).count();
             self.files.insert(file.header().epoch, (file, tagged_count));
         }
-        Ok(())
     }
 }
 

@@ -76,6 +76,12 @@ impl ReplyTable {
         &self.header
     }
 
+    /// Returns whether [`Self::build`] would return this table for `log`.
+    pub fn is_built_from(&self, log: &ReplyLog) -> bool {
+        log.get_head().is_some_and(|head| head.compute_digest() == self.header.head_digest)
+            && self.files[0].header().epoch == log.get_first_retained_epoch()
+    }
+
     /// Returns the threads of each section. A tag counts within one mailbox, so no newsroom can displace
     /// another's replies.
     fn list_threads(

@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use qmix_client::files::read_bytes;
 use qmix_client::replies::disk;
 use qmix_protocol::committee::Signer;
-use qmix_protocol::replies::{MAX_FILE_BYTES, ReplyFile, ReplyLog, ReplyStatus, ReplyTable};
+use qmix_protocol::replies::{MAX_FILE_BYTES, ReplyFile, ReplyLog, ReplyStatus};
 use qmix_protocol::{BatchNumber, Epoch};
 use rand::seq::SliceRandom;
 use tokio::sync::watch;
@@ -34,6 +34,7 @@ use crate::runtime::thread_pool::ThreadPool;
 use queries::QueryPool;
 use serving::Queues;
 use signing::Candidate;
+use tables::TableList;
 
 /// The answer to `reply-status` of a relay that cannot tell which file is the newest.
 pub(super) const UNKNOWN_HEAD_STATUS: StatusCode = StatusCode::TOO_EARLY;
@@ -54,8 +55,7 @@ pub(super) struct Replies {
     /// The epoch of a file that a peer has proved to exist.
     required_epoch: Mutex<Option<Epoch>>,
     queues: Queues,
-    /// The newest first.
-    tables: Mutex<Vec<Arc<ReplyTable>>>,
+    pub tables: TableList,
     pub query_pool: Arc<QueryPool>,
     /// One thread, which bounds the processor time that junk in the reply bucket can take.
     thread: ThreadPool,
@@ -67,7 +67,7 @@ impl Replies {
             path,
             log: watch::Sender::new(ReplyLog::new(signer.committee.clone())),
             queues: Queues::new(signer.committee.member_count()),
-            tables: Mutex::default(),
+            tables: TableList::default(),
             query_pool: QueryPool::get_shared()?,
             signer,
             is_loaded: AtomicBool::new(false),

@@ -24,9 +24,9 @@ use crate::runtime::thread_pool::ThreadPool;
 const MAX_THREAD_COUNT: usize = 4;
 #[cfg(target_os = "linux")]
 const THREAD_NICENESS: i32 = 10;
-/// A larger batch would save little, and its accumulators would leave the cache.
-const MAX_BATCH_QUERY_COUNT: usize = 32;
-/// About 3 s of work at a million replies. Further requests are refused.
+/// A larger batch would save little, and delay its first queries.
+const MAX_BATCH_QUERY_COUNT: usize = 64;
+/// 2 to 6 s of work at a million replies. Further requests are refused.
 const MAX_REQUEST_COUNT: usize = 512;
 /// The requests of one address prefix among those. A bridge or a Tor exit carries many sources'.
 const MAX_PREFIX_REQUEST_COUNT: usize = 128;

@@ -7,10 +7,10 @@ use std::sync::{Arc, OnceLock};
 use anyhow::Result;
 use parking_lot::Mutex;
 use qmix_crypto::BlsSignature;
-use qmix_protocol::MemberIndex;
-use qmix_protocol::committee::{Certificate, CertificateCollector, Committee};
+use qmix_protocol::committee::{Certificate, CertificateCollector, Committee, MultiSignature};
 use qmix_protocol::mailbox::{MAX_WAIT_MS, Page, ReadQuery, ReadReply};
-use qmix_protocol::replies::{FileBuilder, REPLY_BUCKET, Reply, ReplyFile, ReplyHeader};
+use qmix_protocol::replies::{FileBuilder, REPLY_BUCKET, ReplyFile, ReplyHeader, ReplyLog};
+use qmix_protocol::{MemberIndex, MemberSet};
 use tokio::time::sleep;
 
 use crate::buckets::BucketStore;
@@ -19,7 +19,8 @@ use crate::buckets::BucketStore;
 pub(super) struct Candidate {
     pub header: ReplyHeader,
     pub signature: BlsSignature,
-    replies: Vec<Reply>,
+    /// Its certificate has only `signature`.
+    file: Arc<ReplyFile>,
     collector: Mutex<CertificateCollector<ReplyHeader>>,
     /// Stays here until it is stored, since a write may fail.
     certified_file: OnceLock<Arc<ReplyFile>>,
@@ -42,7 +43,7 @@ impl Candidate {
 
     /// `certificate` must be valid, and for this header.
     pub fn attach_certificate(&self, certificate: Certificate<ReplyHeader>) -> Arc<ReplyFile> {
-        let build_file = || ReplyFile { certificate, replies: self.replies.clone() }.into();
+        let build_file = || ReplyFile { certificate, replies: self.file.replies.clone() }.into();
         self.certified_file.get_or_init(build_file).clone()
     }
 }
@@ -55,13 +56,17 @@ impl BucketStore {
             // The floor is read first: while the log is empty, it precedes the first file.
             let floor = self.lock_state().floors.replies.unwrap_or_default();
             let log = logs.borrow().clone();
-            let builder = match log.get_head() {
-                Some(_) => FileBuilder::start_next(&log),
-                None => Some(FileBuilder::start_first(log.committee.cascade, floor)),
+            let start_file = move |_: &Self| {
+                let builder = match log.get_head() {
+                    Some(_) => FileBuilder::start_next(&log),
+                    None => Some(FileBuilder::start_first(log.committee.cascade, floor)),
+                };
+                Ok(builder.zip(Some(log)))
             };
             let sign_file = async {
-                if let Some(builder) = builder {
-                    let candidate = self.build_candidate(builder).await?;
+                let start = self.run_in_pool(&self.replies.thread, start_file);
+                if let Some((builder, log)) = start.await? {
+                    let candidate = self.build_candidate(builder, log).await?;
                     self.replies.candidate.send_replace(Some(candidate.into()));
                     self.record_outcome("signing replies", Ok(()));
                 }
@@ -77,7 +82,13 @@ impl BucketStore {
         }
     }
 
-    async fn build_candidate(self: &Arc<Self>, mut builder: FileBuilder) -> Result<Candidate> {
+    /// Builds the table of the next file before it signs. So f+1 honest members answer checks from the
+    /// moment at which the file is certified.
+    async fn build_candidate(
+        self: &Arc<Self>,
+        mut builder: FileBuilder,
+        log: ReplyLog,
+    ) -> Result<Candidate> {
         let mut directories = self.directory.clone();
         let (header, replies) = loop {
             let (bucket, (batch, page_index)) = (REPLY_BUCKET, builder.get_next_page());
@@ -97,8 +108,18 @@ impl BucketStore {
         };
         let signer = &self.replies.signer;
         let signature = signer.sign_bls(&header);
+        let signers = MemberSet::of(signer.index);
+        let certificate =
+            Certificate { statement: header, signature: MultiSignature { signers, signature } };
+        let file = Arc::new(ReplyFile { certificate, replies });
+        let (next_file, directory) = (file.clone(), directories.borrow().clone());
+        let build_table = move |store: &Self| {
+            store.replies.tables.build_table(&log.dangerously_predict_log(next_file), &directory);
+            Ok(())
+        };
+        self.run_in_pool(&self.replies.thread, build_table).await?;
         let (collector, certified_file) = Default::default();
-        let candidate = Candidate { header, signature, replies, collector, certified_file };
+        let candidate = Candidate { header, signature, file, collector, certified_file };
         candidate.add_share(&signer.committee, signer.index, signature);
         Ok(candidate)
     }

@@ -3,31 +3,53 @@
 use std::sync::Arc;
 
 use axum::http::StatusCode;
+use parking_lot::Mutex;
 use qmix_protocol::context::encode;
-use qmix_protocol::replies::{LookupRequest, ReplyStatus, ReplyTable, TableQuery, TableStatus};
+use qmix_protocol::directory::Directory;
+use qmix_protocol::replies::{
+    LookupRequest, ReplyLog, ReplyStatus, ReplyTable, TableQuery, TableStatus,
+};
 
 use super::Replies;
 use crate::buckets::BucketStore;
 use crate::buckets::routes::RouteError;
 
-/// The earlier table serves the checks that began before a change of the log.
-const TABLE_COUNT: usize = 2;
+/// The table of the next file, the current one, and one for the checks that began before a change.
+const TABLE_COUNT: usize = 3;
+
+/// The latest tables of one log, newest first.
+#[derive(Default)]
+pub(in crate::buckets) struct TableList(Mutex<Vec<Arc<ReplyTable>>>);
+
+impl TableList {
+    pub fn add_table(&self, table: ReplyTable) {
+        let mut tables = self.0.lock();
+        tables.insert(0, table.into());
+        let old_table = (tables.len() > TABLE_COUNT).then(|| tables.pop());
+        // Freeing a table wipes 100 MB, so the lock is released first.
+        drop((tables, old_table));
+    }
+
+    /// Adds the table of `log`, unless it exists or `log` is incomplete. Blocks for seconds.
+    pub fn build_table(&self, log: &ReplyLog, directory: &Directory) {
+        let is_built = self.0.lock().iter().any(|table| table.is_built_from(log));
+        if !is_built && let Some(table) = ReplyTable::build(log, directory) {
+            self.add_table(table);
+        }
+    }
+}
 
 impl BucketStore {
     pub(super) async fn run_table_loop(self: &Arc<Self>) {
         let (mut logs, mut directories) = (self.replies.log.subscribe(), self.directory.clone());
-        let mut built_range = None;
         loop {
             let (log, directory) =
                 (logs.borrow_and_update().clone(), directories.borrow_and_update().clone());
-            let range = Some((log.get_first_retained_epoch(), log.get_head()));
-            if range != built_range {
-                let build_table = move |_: &Self| Ok(ReplyTable::build(&log, &directory));
-                if let Ok(Some(table)) = self.run_in_pool(&self.replies.thread, build_table).await {
-                    self.replies.add_table(table);
-                    built_range = range;
-                }
-            }
+            let build_table = move |store: &Self| {
+                store.replies.tables.build_table(&log, &directory);
+                Ok(())
+            };
+            self.run_in_pool(&self.replies.thread, build_table).await.ok();
             tokio::select! {
                 Ok(()) = logs.changed() => {}
                 Ok(()) = directories.changed() => {}
@@ -40,23 +62,21 @@ impl BucketStore {
     pub(in crate::buckets) fn get_table_status(&self) -> Option<TableStatus> {
         let ReplyStatus { head, latest_batch, .. } = self.get_reply_status()?;
         let tables =
-            self.replies.tables.lock().iter().map(|table| table.header().clone()).collect();
+            self.replies.list_tables().iter().map(|table| table.header().clone()).collect();
         let directory_version = self.directory.borrow().version;
         Some(TableStatus { head, latest_batch, directory_version, tables })
     }
 }
 
 impl Replies {
-    pub fn add_table(&self, table: ReplyTable) {
-        let mut tables = self.tables.lock();
-        tables.insert(0, table.into());
-        tables.truncate(TABLE_COUNT);
+    fn list_tables(&self) -> Vec<Arc<ReplyTable>> {
+        self.tables.0.lock().clone()
     }
 
     pub async fn answer_query(&self, query: TableQuery) -> Result<Vec<u8>, RouteError> {
         let is_queried =
-            |table: &&Arc<ReplyTable>| table.header().compute_digest() == query.table_digest;
-        let table = self.tables.lock().iter().find(is_queried).cloned().ok_or_else(|| {
+            |table: &Arc<ReplyTable>| table.header().compute_digest() == query.table_digest;
+        let table = self.list_tables().into_iter().find(is_queried).ok_or_else(|| {
             (StatusCode::NOT_FOUND, format!("this relay has no table {}", query.table_digest))
         })?;
         if !table.header().has_valid_lengths(&query) {

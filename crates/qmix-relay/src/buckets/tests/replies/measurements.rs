@@ -72,7 +72,7 @@ async fn measure_reply_queries() {
             "threads of {mean_length}: built in {:.1?}, {check_bytes} bytes per check",
             start_time.elapsed()
         );
-        store.replies.add_table(table);
+        store.replies.tables.add_table(table);
         for rate in [3, 102, 300].into_iter().filter(|_| continuation_probability == 0.5) {
             let (start_time, header, store) = (Instant::now(), &header, &store);
             let start_cpu_time = read_cpu_time();

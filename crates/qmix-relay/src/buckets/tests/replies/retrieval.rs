@@ -227,7 +227,7 @@ async fn no_number_of_exits_forges_a_retrieved_reply_but_the_newsrooms_key_does(
     {
         let files = [first.clone(), group.forge_file(&second, &[reply], 5)];
         for member in ALL_MEMBERS {
-            group.get_store(member).replies.add_table(group.build_table(&files));
+            group.get_store(member).replies.tables.add_table(group.build_table(&files));
         }
         group.serve_false_table(MEMBER_COUNT, &files, &files[1]);
         assert_eq!(group.check_texts(&SEED, 0).await.unwrap(), expected_texts);

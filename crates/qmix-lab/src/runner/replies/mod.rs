@@ -1,104 +1,45 @@
 //! This machine's share of the scenario's `[replies]`: newsrooms' posts, and sources' checks.
 //!
 //! The machine's first reply from each mailbox is a probe, which is sealed to the machine's passphrase.
-//! Each check is for a random mailbox, and must return exactly its probe. The other replies have random
-//! content, and tags that form threads of uneven length.
+//! Preloaded replies have probes for another passphrase. Each check is for a random mailbox and either
+//! passphrase, and must return exactly its probe. The other replies have random content, and tags that form
+//! threads of uneven length.
+
+mod preload;
+mod results;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::join_all;
 use qmix::devnet::get_mailbox_name;
 use qmix_client::connection::Connection;
-use qmix_client::source::{SendError, Source};
-use qmix_crypto::{ReplySeed, SealedReply};
+use qmix_client::source::{SendError, Source, VerifiedEpoch};
+use qmix_crypto::{Digest, ReplySeed, SealedReply};
 use qmix_newsroom::NewsroomKey;
 use qmix_protocol::replies::{MAX_LAG_EPOCH_COUNT, Reply, ReplyTag, TableStatus};
 use qmix_protocol::{CascadeId, Epoch};
-use rand::Rng;
+use rand::{CryptoRng, Rng};
 use rand_distr::{Distribution, Poisson};
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
+
+pub use preload::preload_replies;
+pub use results::{ReplyReport, ReplyResults};
 
 use super::agent::Agent;
 use super::record::Record;
-use crate::report::Percentiles;
 use crate::scenario::interpolate_points;
+use results::TableSize;
 
 const TICK_SECONDS: f64 = 0.02;
 /// The probability that a mailbox's next reply continues the thread of its previous one. Threads then
 /// have 2 replies on average, and one in 128 has 8 or more.
 const THREAD_CONTINUATION_PROBABILITY: f64 = 0.5;
 const MAX_POST_ATTEMPT_COUNT: usize = 5;
-
-/// The results of one machine, or the sum of all.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct ReplyResults {
-    pub offered_count: u64,
-    pub saved_count: u64,
-    /// The duration of each check that ended without an error.
-    pub check_seconds: Vec<f32>,
-    /// The checks among those that returned their probe.
-    pub found_count: u64,
-    pub failed_check_count: u64,
-    /// From an exit member's newest table at the end of the load.
-    pub table_reply_count: u64,
-    /// The queries and answers of one check of that table, for all members.
-    pub check_bytes: u64,
-}
-
-impl ReplyResults {
-    pub fn add_results(&mut self, other: &Self) {
-        self.offered_count += other.offered_count;
-        self.saved_count += other.saved_count;
-        self.check_seconds.extend(&other.check_seconds);
-        self.found_count += other.found_count;
-        self.failed_check_count += other.failed_check_count;
-        self.table_reply_count = self.table_reply_count.max(other.table_reply_count);
-        self.check_bytes = self.check_bytes.max(other.check_bytes);
-    }
-
-    pub fn summarize_results(mut self) -> ReplyReport {
-        ReplyReport {
-            offered_count: self.offered_count,
-            saved_count: self.saved_count,
-            check_count: self.check_seconds.len() as u64 + self.failed_check_count,
-            found_count: self.found_count,
-            failed_check_count: self.failed_check_count,
-            check_seconds: Percentiles::compute(&mut self.check_seconds),
-            table_reply_count: self.table_reply_count,
-            check_bytes: self.check_bytes,
-        }
-    }
-}
-
-/// See [`ReplyResults`].
-#[derive(Clone, Copy, Debug, Default, Serialize)]
-pub struct ReplyReport {
-    pub offered_count: u64,
-    pub saved_count: u64,
-    pub check_count: u64,
-    pub found_count: u64,
-    pub failed_check_count: u64,
-    pub check_seconds: Percentiles,
-    pub table_reply_count: u64,
-    pub check_bytes: u64,
-}
-
-impl std::fmt::Display for ReplyReport {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        let Self { offered_count, saved_count, table_reply_count, check_bytes, .. } = self;
-        let Self { check_count, found_count, failed_check_count, check_seconds, .. } = self;
-        write!(
-            formatter,
-            "replies: {offered_count} offered, {saved_count} saved, {table_reply_count} in the table\n\
-             checks: {check_count} of up to {check_bytes} bytes, {found_count} with a reply, \
-             {failed_check_count} failed; {check_seconds}"
-        )
-    }
-}
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 struct PlannedReply {
     mailbox: usize,
@@ -121,6 +62,8 @@ struct ReplyLoad {
     source: Source,
     cascade: CascadeId,
     seed: ReplySeed,
+    preloaded_count: usize,
+    preloaded_seed: ReplySeed,
     keys: Vec<NewsroomKey>,
     state: Mutex<State>,
 }
@@ -136,6 +79,8 @@ pub async fn run_replies(agent: Arc<Agent>, source: Source) -> Result<()> {
     let load = Arc::new(ReplyLoad {
         cascade: directory.get_reply_cascade().context("the network has no reply cascade")?.id,
         seed: ReplySeed::derive(&format!("machine {machine}"), directory.network),
+        preloaded_count: settings.preloaded_count,
+        preloaded_seed: preload::derive_passphrase(&placement.spec).derive_seed(directory.network),
         keys: (0..mailbox_count as u32)
             .map(|index| placement.spec.derive_newsroom_key(index))
             .collect(),
@@ -145,6 +90,7 @@ pub async fn run_replies(agent: Arc<Agent>, source: Source) -> Result<()> {
     });
     let (mut tasks, mut tags) = (JoinSet::new(), Vec::new());
     let (mut tick_time, mut next_mailbox) = (0.0, 0);
+    let first_epoch = tokio::spawn(load.clone().wait_for_unused_epoch());
     while tick_time < scenario.duration_seconds {
         clock.sleep_until(tick_time).await;
         let draw_count = |points| {
@@ -154,13 +100,15 @@ pub async fn run_replies(agent: Arc<Agent>, source: Source) -> Result<()> {
         let plan_reply = |_| {
             let (mailbox, is_probe) = (next_mailbox, next_mailbox == tags.len());
             next_mailbox = (mailbox + 1) % mailbox_count;
-            tags.extend(is_probe.then(draw_tag));
+            tags.extend(is_probe.then(|| draw_tag(&mut rand::rng())));
             if !rand::random_bool(THREAD_CONTINUATION_PROBABILITY) {
-                tags[mailbox] = draw_tag();
+                tags[mailbox] = draw_tag(&mut rand::rng());
             }
             PlannedReply { mailbox, tag: tags[mailbox], is_probe }
         };
-        let replies = Vec::from_iter((0..draw_count(&settings.post_rate)).map(plan_reply));
+        let post_count =
+            if first_epoch.is_finished() { draw_count(&settings.post_rate) } else { 0 };
+        let replies = Vec::from_iter((0..post_count).map(plan_reply));
         if !replies.is_empty() {
             tasks.spawn(load.clone().post_replies(replies));
         }
@@ -172,18 +120,23 @@ pub async fn run_replies(agent: Arc<Agent>, source: Source) -> Result<()> {
         }
         tick_time += TICK_SECONDS;
     }
+    let has_posted = first_epoch.is_finished();
+    first_epoch.abort();
     tasks.join_all().await.into_iter().collect::<Result<()>>()?;
     let table_size = load.measure_table().await;
     let State { mut results, first_check_error, .. } = std::mem::take(&mut *load.lock_state());
-    (results.table_reply_count, results.check_bytes) = table_size.unwrap_or_default();
+    results.table = table_size.unwrap_or_default();
     let late_count = results
         .check_seconds
         .iter()
         .filter(|&&time| f64::from(time) > settings.max_check_seconds)
         .count();
-    let (failed_count, unsaved_count) =
-        (results.failed_check_count, results.offered_count - results.saved_count);
+    let (failed_count, unsaved_count) = (
+        results.failed_check_count,
+        results.offered_count - results.saved_counts.values().sum::<u64>(),
+    );
     recorder.record(Record::Replies(results));
+    ensure!(has_posted, "the preloaded files cover every epoch of duration_seconds");
     ensure!(
         failed_count == 0,
         "{failed_count} checks for replies failed: {}",
@@ -201,8 +154,23 @@ pub async fn run_replies(agent: Arc<Agent>, source: Source) -> Result<()> {
     Ok(())
 }
 
-fn draw_tag() -> ReplyTag {
-    ReplyTag::derive(&rand::random(), 0)
+fn draw_tag(rng: &mut impl Rng) -> ReplyTag {
+    ReplyTag(rng.random()).with_key_index(0)
+}
+
+/// Returns the probe of `mailbox` for `seed`, whose text is the mailbox's name.
+fn seal_probe(
+    rng: &mut impl CryptoRng,
+    network: Digest,
+    seed: &ReplySeed,
+    (mailbox, key): (usize, &NewsroomKey),
+) -> Result<(ReplyTag, SealedReply)> {
+    let reply_key = seed.derive_key(&key.get_public().sealing_key);
+    let text = get_mailbox_name(mailbox as u32);
+    Ok((
+        ReplyTag::derive(&reply_key, 0),
+        SealedReply::seal(rng, network, &reply_key, text.as_bytes())?,
+    ))
 }
 
 impl ReplyLoad {
@@ -218,13 +186,18 @@ impl ReplyLoad {
                 SealedReply { encapsulation: rng.random(), ciphertext: rng.random() },
             ));
         }
-        let reply_key = self.seed.derive_key(&self.keys[planned.mailbox].get_public().sealing_key);
-        let (network, text) =
-            (self.source.get_directory().network, get_mailbox_name(planned.mailbox as u32));
-        Ok((
-            ReplyTag::derive(&reply_key, 0),
-            SealedReply::seal(rng, network, &reply_key, text.as_bytes())?,
-        ))
+        let network = self.source.get_directory().network;
+        seal_probe(rng, network, &self.seed, (planned.mailbox, &self.keys[planned.mailbox]))
+    }
+
+    /// Waits until the open epoch has no preloaded file.
+    async fn wait_for_unused_epoch(self: Arc<Self>) {
+        let file_count = preload::count_files(self.preloaded_count);
+        let is_unused = |keys: Arc<VerifiedEpoch>| keys.epoch.0 >= file_count;
+        while file_count > 0 && !self.source.check_cascade(self.cascade).await.is_ok_and(is_unused)
+        {
+            sleep(Duration::from_secs(1)).await;
+        }
     }
 
     /// The replies share one health check. Each is posted again after a failure, as a newsroom would.
@@ -254,7 +227,7 @@ impl ReplyLoad {
             };
             let (packets, posted) = spawn_blocking(build_packets).await?;
             let posts = packets.into_iter().map(|packet| self.source.post_packet(packet, timeout));
-            let results: Vec<Result<_, SendError>> = futures_util::future::join_all(posts).await;
+            let results: Vec<Result<_, SendError>> = join_all(posts).await;
             pending = Vec::new();
             let state = &mut *self.lock_state();
             for (item, result) in posted.into_iter().zip(results) {
@@ -262,7 +235,7 @@ impl ReplyLoad {
                     pending.push(item);
                     continue;
                 }
-                state.results.saved_count += 1;
+                *state.results.saved_counts.entry(epoch.0).or_default() += 1;
                 state.latest_epoch = state.latest_epoch.max(epoch);
                 if item.1.is_probe {
                     state.probe_epochs[item.1.mailbox] = Some(epoch);
@@ -277,12 +250,14 @@ impl ReplyLoad {
 
     /// Fails if a complete check lacks a probe whose file must exist, or has any other reply.
     async fn check_probe(self: Arc<Self>, mailbox: usize, scheduled_time: f64) -> Result<()> {
-        let is_required = {
+        let is_preloaded = mailbox < self.preloaded_count && rand::random();
+        let is_required = is_preloaded || {
             let state = self.lock_state();
             state.probe_epochs[mailbox]
                 .is_some_and(|epoch| epoch.0 + MAX_LAG_EPOCH_COUNT < state.latest_epoch.0)
         };
-        let (name, seed) = (get_mailbox_name(mailbox as u32), self.seed.clone());
+        let seed = if is_preloaded { &self.preloaded_seed } else { &self.seed };
+        let (name, seed) = (get_mailbox_name(mailbox as u32), seed.clone());
         let (replies, error) = self.source.check_replies(|| seed, &name).await;
         ensure!(
             replies.iter().all(|reply| *reply.text == name.as_bytes()),
@@ -304,28 +279,30 @@ impl ReplyLoad {
         Ok(())
     }
 
-    /// Returns the replies in the newest table of the first exit member that names one, and a check's bytes.
-    async fn measure_table(&self) -> Option<(u64, u64)> {
+    /// Returns the size of the table that most exit members list for their newest file.
+    async fn measure_table(&self) -> Option<TableSize> {
         let (directory, cascade) = (self.source.get_directory(), self.cascade);
         let (relays, path) = (
             directory.get_bucket_group(cascade)?.relays,
-            format!("/v1/cascades/{cascade}/buckets/reply-table"),
+            &format!("/v1/cascades/{cascade}/buckets/reply-table"),
         );
-        for relay in relays {
-            let request = async {
-                let status: TableStatus = Connection::open(relay, None)
-                    .await
-                    .ok()?
-                    .post_borsh(&path, &(), 1 << 16)
-                    .await
-                    .ok()?;
-                status.tables.into_iter().next()
-            };
-            if let Ok(Some(table)) = tokio::time::timeout(Duration::from_secs(2), request).await {
-                let member_bytes = table.compute_query_bytes() + table.compute_answer_bytes();
-                return Some((table.reply_count.into(), (member_bytes * relays.len()) as u64));
-            }
-        }
-        None
+        let request_size = |relay| async move {
+            let mut connection = Connection::open(relay, None).await.ok()?;
+            let status: TableStatus = connection.post_borsh(path, &(), 1 << 16).await.ok()?;
+            let head = status.head?.statement;
+            let table =
+                status.tables.iter().find(|table| table.head_digest == head.compute_digest())?;
+            let member_bytes = table.compute_query_bytes() + table.compute_answer_bytes();
+            let reply_count = u64::from(table.reply_count);
+            Some(TableSize {
+                epoch: head.epoch.0,
+                new_reply_count: reply_count.saturating_sub(self.preloaded_count as u64),
+                reply_count,
+                check_bytes: (member_bytes * relays.len()) as u64,
+            })
+        };
+        let requests = relays.iter().map(|relay| timeout(STATUS_TIMEOUT, request_size(relay)));
+        let sizes = Vec::from_iter(join_all(requests).await.into_iter().flatten().flatten());
+        sizes.iter().copied().max_by_key(|size| sizes.iter().filter(|&item| item == size).count())
     }
 }
