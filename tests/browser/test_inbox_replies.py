@@ -39,6 +39,14 @@ def insert_thread_tip(store: Path, thread_id: int, text: str) -> None:
         insert_thread_rows(connection, thread_id, text)
 
 
+def record_quota_rejection(store: Path, thread_id: int) -> None:
+    """Marks a published reply as one that the exits omitted, which really takes 65,536 others."""
+    with closing(sqlite3.connect(store, timeout=60)) as connection, connection:
+        sql = """UPDATE replies SET state = replace(state, 'published', 'over_quota')
+                 WHERE thread_id = ?"""
+        assert connection.execute(sql, [thread_id]).rowcount == 1
+
+
 def test_draft_survives_arrivals_and_an_oversized_one_is_refused(
     devnet: Devnet, start_server: StartServer, page: Page, tmp_path: Path
 ) -> None:
@@ -116,7 +124,7 @@ def test_replies_survive_a_kill_and_are_published(page: Page, tmp_path: Path) ->
             run_process_until_ready("newsroom", "serve", *arguments) as (pid, url),
             suspend_processes([relay["pid"] for relay in relays]),
         ):
-            for thread_id in range(1, 18):
+            for thread_id in range(1, 19):
                 insert_thread_tip(store, thread_id, OTHER_TIPS[thread_id % 4])
             page.goto(url)
             get_row(page, 1).click()
@@ -151,6 +159,14 @@ def test_replies_survive_a_kill_and_are_published(page: Page, tmp_path: Path) ->
                 expect(badge).to_have_text("Published")
                 expect(get_row(page, sequence).locator(".thread-state")).to_have_text("Answered")
             expect(page.locator("#reply-text")).to_have_value("A draft")
+            record_quota_rejection(store, 17)
+            get_row(page, 18).click()
+            page.locator("#reply-text").fill("Is there more?")
+            page.locator("#send-reply").click()
+            expect(badge).to_have_text("Waiting for the daily quota")
+            expect(page.locator(".reply")).to_contain_text("is posted when the quota renews")
+            expect(get_row(page, 18).locator(".thread-state")).to_have_text("Reply pending")
+            page.screenshot(path=SCREENSHOTS / "inbox-reply-quota.png")
             paths = ["export/json", "export/csv", "export/text", "threads/1", "tips?limit=50"]
             outputs = [page.request.get(f"{url}api/{path}").text() for path in paths]
     outputs.append(run_command("thread", "--tip=1", "--json").stdout)

@@ -22,9 +22,8 @@ const CLOCK_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A round's replies stay current for this long after the next round is due, while that one runs.
 const GRACE_PERIOD: Duration = Duration::from_secs(15);
 /// A search runs a new round if the last one is older, as when the network has stretched the interval.
+/// A failed round counts too: a dummy is not repeated, so a bridge that blocks could tell them apart.
 const MAX_SEARCH_AGE: Duration = Duration::from_mins(15);
-/// Like that, after a failed round.
-const RETRY_DELAY: Duration = Duration::from_secs(15);
 /// A longer round, as in a process that was stopped, may lack replies that were published meanwhile.
 const MAX_ROUND_DURATION: Duration = Duration::from_mins(5);
 
@@ -138,34 +137,54 @@ impl SourceCore {
 
 impl Session {
     async fn run_rounds(&self, state: &Mutex<State>, mut wakeups: mpsc::UnboundedReceiver<()>) {
-        let mut due_time = self.io.get_time() + self.draw_round_delay();
-        loop {
-            while self.io.get_time() < due_time && !lock_value(state).needs_round(self.io.get_now())
-            {
-                let deadline = due_time.min(self.io.get_time() + CLOCK_POLL_INTERVAL);
-                if self.io.run_until(Some(deadline), wakeups.next()).await == Some(None) {
-                    return;
-                }
-            }
+        let mut interval_count = self.draw_interval_count();
+        while self.wait_for_round(interval_count, state, &mut wakeups).await.is_some() {
             let (start, conversation) = (self.io.get_now(), lock_value(state).take_request());
             let result = self.run_check(ready(conversation.clone()).boxed().shared()).await;
-            let (now, delay) = (self.io.get_now(), self.draw_round_delay());
+            interval_count = self.draw_interval_count();
+            let (now, delay) = (self.io.get_now(), self.get_round_interval().mul_f64(interval_count));
             let duration = now.time.since(start.time);
             let max_age = if duration > MAX_ROUND_DURATION {
                 duration
             } else {
                 duration + delay + GRACE_PERIOD
             };
-            due_time = now.time + delay;
             let round = Round { conversation, result, start, end_time: now.time, max_age };
             lock_value(state).add_round(round, now);
         }
     }
 
-    fn draw_round_delay(&self) -> Duration {
-        let interval =
-            self.compute_round_interval().unwrap_or(get_epoch_duration(&Parameters::default()));
-        interval.mul_f64(self.io.lock_rng().random_range(0.5..1.5))
+    /// Waits for `interval_count` round intervals, or until `state` needs a round. It follows each change
+    /// of the interval, which a new page learns only from its first packet. Returns `None` once the feed
+    /// is dropped.
+    async fn wait_for_round(
+        &self,
+        interval_count: f64,
+        state: &Mutex<State>,
+        wakeups: &mut mpsc::UnboundedReceiver<()>,
+    ) -> Option<()> {
+        let mut interval = self.get_round_interval();
+        let mut due_time = self.io.get_time() + interval.mul_f64(interval_count);
+        while self.io.get_time() < due_time && !lock_value(state).needs_round(self.io.get_now()) {
+            let deadline = due_time.min(self.io.get_time() + CLOCK_POLL_INTERVAL);
+            if let Some(wakeup) = self.io.run_until(Some(deadline), wakeups.next()).await {
+                wakeup?;
+            }
+            let old_interval = std::mem::replace(&mut interval, self.get_round_interval());
+            if interval != old_interval {
+                let (now, factor) = (self.io.get_time(), interval.div_duration_f64(old_interval));
+                due_time = now + due_time.since(now).mul_f64(factor);
+            }
+        }
+        Some(())
+    }
+
+    fn draw_interval_count(&self) -> f64 {
+        self.io.lock_rng().random_range(0.5..1.5)
+    }
+
+    fn get_round_interval(&self) -> Duration {
+        self.compute_round_interval().unwrap_or(get_epoch_duration(&Parameters::default()))
     }
 }
 
@@ -195,10 +214,8 @@ impl ReplyFeed {
             conversation.is_none() && round.is_some_and(|round| !round.result.is_whole);
         status.is_complete &= !status.needs_mailbox;
         let replies = round.map(|round| round.result.open_replies(&thread.seed, now.unix_time));
-        let is_recent = |round: &Round| {
-            let max_age = if round.result.error.is_some() { RETRY_DELAY } else { MAX_SEARCH_AGE };
-            !round.is_stale(now) && now.time.since(round.end_time) < max_age
-        };
+        let is_recent =
+            |round: &Round| !round.is_stale(now) && now.time.since(round.end_time) < MAX_SEARCH_AGE;
         let is_round_requested = !round.is_some_and(is_recent);
         (state.request, state.is_round_requested) = (conversation, is_round_requested);
         status.is_stale |= is_round_requested;

@@ -5,6 +5,7 @@ mod driver;
 mod group;
 mod open_set;
 mod priorities;
+mod replies;
 mod scheduler;
 mod submission;
 mod tasks;

@@ -70,7 +70,7 @@ fn every_operation_under_load_refuses_and_loses_no_tip() {
             network.wait_until_up(2);
         }
         network.publish_reply(2, "after the restarts");
-        assert_eq!(network.read_replies(1), ["before the replacements", "after the restarts"]);
+        network.expect_replies(1, &["before the replacements", "after the restarts"]);
         network.wait_for_more_tips();
     });
     network.assert_delivered(&[0, 1, 3]);

@@ -78,7 +78,7 @@ fn run_replacements(network: &Network) {
 
     // A new mailbox ends the epoch, which publishes the reply.
     network.publish(&[&format!("mailbox add newsroom-4 {}", network.operators.create_newsroom(4))]);
-    wait_until(|| network.read_replies(5) == texts);
+    network.wait_for_replies(5, &texts);
 }
 
 #[test]

@@ -68,30 +68,48 @@ impl Network {
         assert_eq!(file.replies[0].sealed, sealed);
     }
 
-    /// Reads from the exits, as a source whose mirror withholds the versions after `version`. A private
-    /// check and the download of all files must agree.
-    pub fn read_replies(&self, version: u64) -> Vec<String> {
+    /// Requires `expected_texts` from the first check and the first download that report no error.
+    pub fn expect_replies(&self, version: u64, expected_texts: &[&str]) {
+        assert_eq!(self.read_replies(version), [expected_texts; 2]);
+    }
+
+    /// Waits until `expected_texts` are published in turn. No result may lack a text that an earlier had.
+    pub fn wait_for_replies(&self, version: u64, expected_texts: &[&str]) {
+        let mut seen_count = 0;
+        wait_until(|| {
+            let results = self.read_replies(version);
+            for texts in &results {
+                seen_count = texts.len().clamp(seen_count, expected_texts.len());
+                assert_eq!(*texts, expected_texts[..seen_count]);
+            }
+            results == [expected_texts; 2]
+        });
+    }
+
+    /// Returns the texts of a private check and of the download of all files, as a source whose mirror
+    /// withholds the versions after `version`. Repeats either only after it has reported an error.
+    fn read_replies(&self, version: u64) -> [Vec<String>; 2] {
         let config = self.build_client_config(&format!("authority/versions/{version}.bin"));
         let runtime = Runtime::new().unwrap();
         let seed = ReplySeed::derive(PASSPHRASE, config.authorities.network);
-        let list_texts = |replies: Vec<qmix_client::replies::OpenedReply>| {
-            Vec::from_iter(
-                replies.iter().map(|reply| String::from_utf8(reply.text.to_vec()).unwrap()),
-            )
-        };
-        let read_both_ways = async || {
+        let read_once = async |is_private: bool| {
             let (source, seed_copy) = (Source::open(&config).await.unwrap(), seed.clone());
+            if is_private {
+                let (replies, error) = source.check_replies(|| seed_copy, "newsroom-0").await;
+                return error.is_none().then_some(replies);
+            }
             let mut reader = ReplyReader::new(&config, source.get_directory());
-            let (replies, error) = source.check_replies(|| seed_copy, "newsroom-0").await;
-            reader.download_with_search(&source).await.ok().filter(|()| error.is_none())?;
-            let texts = list_texts(replies);
-            (texts == list_texts(reader.open_replies(&seed))).then_some(texts)
+            reader.download_with_search(&source).await.ok()?;
+            Some(reader.open_replies(&seed))
         };
-        let mut texts = None;
-        wait_until(|| {
-            texts = runtime.block_on(read_both_ways());
-            texts.is_some()
-        });
-        texts.unwrap()
+        [true, false].map(|is_private| {
+            let mut replies = None;
+            wait_until(|| {
+                replies = runtime.block_on(read_once(is_private));
+                replies.is_some()
+            });
+            let replies = replies.unwrap().into_iter();
+            replies.map(|reply| String::from_utf8(reply.text.to_vec()).unwrap()).collect()
+        })
     }
 }

@@ -83,11 +83,11 @@ fn replies_outlast_any_number_of_epochs_and_expire_after_14_days() {
         file.set_modified(SystemTime::now() - RETENTION_PERIOD).unwrap();
     };
     age_files(0);
-    assert_eq!(network.read_replies(1), ["epoch 0", "epoch 1", "epoch 2", "epoch 3"]);
+    network.expect_replies(1, &["epoch 0", "epoch 1", "epoch 2", "epoch 3"]);
 
     age_files(1);
     wait_until(|| paths[..3].iter().all(|path| !path.join("0.bin").exists()));
-    assert_eq!(network.read_replies(1), ["epoch 1", "epoch 2", "epoch 3"]);
+    network.expect_replies(1, &["epoch 1", "epoch 2", "epoch 3"]);
 
     // Release 0.2 kept the newest files by their count, and stored no expiry epoch.
     for (index, path) in paths[..3].iter().enumerate() {
@@ -97,5 +97,5 @@ fn replies_outlast_any_number_of_epochs_and_expire_after_14_days() {
         }
     }
     (0..3).for_each(|index| network.start_relay(index));
-    assert_eq!(network.read_replies(1), ["epoch 3"]);
+    network.expect_replies(1, &["epoch 3"]);
 }

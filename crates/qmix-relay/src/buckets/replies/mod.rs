@@ -159,8 +159,11 @@ impl BucketStore {
         self.run_in_pool(&self.replies.thread, repair_files).await
     }
 
-    /// Also deletes the expired files. Runs on the replies' thread, which is the only writer of the log.
+    /// Also builds its table, and deletes the expired files. Runs on the replies' thread, which is the only
+    /// writer of the log.
     fn publish_reply_log(&self, log: ReplyLog) -> Result<()> {
+        let directory = self.directory.borrow().clone();
+        self.replies.tables.build_table(&log, &directory);
         let first_epoch = log.get_first_retained_epoch();
         let last_batch = log.get_head().map(|head| head.last_batch).unwrap_or_default();
         self.replies.log.send_replace(log);
