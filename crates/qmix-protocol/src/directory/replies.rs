@@ -13,10 +13,28 @@ pub struct ReplyCascade {
     pub added_version: u64,
 }
 
+/// The most exit groups that copy the reply cascade's table.
+const MAX_REPLY_COPY_COUNT: usize = 7;
+
 impl Directory {
     /// Returns the cascade to which newsrooms post replies.
     pub fn get_reply_cascade(&self) -> Option<&Cascade> {
         self.get_cascade(self.reply_cascades.last()?.id)
+    }
+
+    /// Returns the cascades whose exit groups copy the table of cascade `id`, and answer queries from it.
+    /// A smaller group would tolerate fewer cheaters, and a reserve cascade must stay idle.
+    pub fn list_reply_copies(&self, id: CascadeId) -> Vec<CascadeId> {
+        let Some(origin) = self.get_reply_cascade().filter(|origin| origin.id == id) else {
+            return Vec::new();
+        };
+        let get_size = |cascade: &Cascade| cascade.groups.last().map(Vec::len);
+        let copies = self.cascades.iter().filter(|cascade| {
+            cascade.id != id
+                && cascade.state == CascadeState::Active
+                && get_size(cascade) == get_size(origin)
+        });
+        copies.take(MAX_REPLY_COPY_COUNT).map(|cascade| cascade.id).collect()
     }
 
     pub fn find_reply_cascade(&self, id: CascadeId) -> Option<ReplyCascade> {

@@ -142,7 +142,8 @@ impl Session {
             let (start, conversation) = (self.io.get_now(), lock_value(state).take_request());
             let result = self.run_check(ready(conversation.clone()).boxed().shared()).await;
             interval_count = self.draw_interval_count();
-            let (now, delay) = (self.io.get_now(), self.get_round_interval().mul_f64(interval_count));
+            let (now, delay) =
+                (self.io.get_now(), self.get_round_interval().mul_f64(interval_count));
             let duration = now.time.since(start.time);
             let max_age = if duration > MAX_ROUND_DURATION {
                 duration

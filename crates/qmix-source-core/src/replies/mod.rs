@@ -1,6 +1,7 @@
 //! A source's private retrieval of replies. `docs/replies.md` specifies the protocol.
 
 mod check;
+mod copies;
 mod feed;
 mod opening;
 mod retrieval;

@@ -19,6 +19,7 @@ use qmix_protocol::{CascadeId, Time};
 
 use super::CheckError;
 use super::check::ConversationFuture;
+use super::copies::collect_during;
 use crate::MemberRequest;
 use crate::source::Session;
 use crate::task::connection::Connection;
@@ -34,7 +35,14 @@ pub(super) struct Rows {
 }
 
 /// A member's index, its connection and its status, or `None` if the request failed.
-type StatusResponse = Option<(usize, Connection, TableStatus)>;
+pub(super) type StatusResponse = Option<(usize, Connection, TableStatus)>;
+
+/// What the earlier attempts of one retrieval have queried in vain.
+#[derive(Default)]
+struct Failures {
+    tables: Vec<TableHeader>,
+    groups: Vec<CascadeId>,
+}
 
 /// What the members' valid responses to `reply-table` prove.
 #[derive(Default)]
@@ -86,11 +94,10 @@ impl Session {
         cascade: CascadeId,
         conversation: &ConversationFuture,
     ) -> Result<Rows, CheckError> {
-        let (mut failed_tables, mut retry_count) = (Vec::new(), 0);
+        let (mut failures, mut retry_count) = (Failures::default(), 0);
         let deadline = self.io.get_time() + self.timing.request_timeout;
         loop {
-            match self.attempt_retrieval(directory, cascade, conversation, &mut failed_tables).await
-            {
+            match self.attempt_retrieval(directory, cascade, conversation, &mut failures).await {
                 Err(CheckError::NoTable(_) | CheckError::NoAnswer(_))
                     if retry_count + 1 < MAX_ATTEMPT_COUNT && self.io.get_time() < deadline => {}
                 result => return result,
@@ -105,15 +112,26 @@ impl Session {
         directory: &Directory,
         cascade: CascadeId,
         conversation: &ConversationFuture,
-        failed_tables: &mut Vec<TableHeader>,
+        failures: &mut Failures,
     ) -> Result<Rows, CheckError> {
         let group = directory.get_bucket_group(cascade).ok_or(CheckError::NoQuorum(cascade))?;
         let committee =
             &group.build_committee(directory.network).or(Err(CheckError::NoQuorum(cascade)))?;
-        let relays = group.relays.iter().cloned().enumerate();
-        let mut statuses =
-            FuturesUnordered::from_iter(relays.map(|item| self.request_status(cascade, item)));
-        let survey = self.collect_statuses(committee, &mut statuses, failed_tables).await?;
+        let request_statuses = |id: Option<CascadeId>| {
+            let group = id.and_then(|id| directory.get_bucket_group(id));
+            let requests = group.into_iter().flat_map(|group| {
+                let relays = group.relays.iter().cloned().enumerate();
+                relays.map(move |item| self.request_status(group.cascade, item))
+            });
+            FuturesUnordered::from_iter(requests)
+        };
+        let drawn_id = self.draw_group(directory, cascade, &failures.groups);
+        let mut statuses = request_statuses(Some(cascade));
+        let mut copy_statuses = request_statuses(Some(drawn_id).filter(|&id| id != cascade));
+        let survey = self.collect_statuses(committee, &mut statuses, &failures.tables);
+        let (survey, early_responses) = collect_during(survey, &mut copy_statuses).await;
+        let (survey, mut copy_statuses) =
+            (survey?, stream::iter(early_responses).chain(copy_statuses));
         let required_version = survey.compute_required_version(committee);
         if required_version > directory.version {
             return Err(CheckError::OutdatedDirectory(required_version));
@@ -123,7 +141,14 @@ impl Session {
         }
         let is_stalled = survey.has_stalled_head() && directory.is_cascade_active(cascade);
         let table =
-            survey.select_table(committee, failed_tables).ok_or(CheckError::NoTable(cascade))?;
+            survey.select_table(committee, &failures.tables).ok_or(CheckError::NoTable(cascade))?;
+        // Two of the first responses may be from cheaters, so the late members get their queries too. All
+        // shares go to one group, since two groups have twice as many cheaters.
+        let (group_id, members) =
+            match self.collect_holders(committee, &table, &mut copy_statuses).await {
+                Some(holders) => (drawn_id, stream::iter(holders).chain(copy_statuses).boxed()),
+                None => (cascade, stream::iter(survey.responses).map(Some).chain(statuses).boxed()),
+            };
 
         let conversation = conversation.clone().await;
         let threads = conversation.iter().flat_map(|item| item.list_threads(directory));
@@ -134,21 +159,23 @@ impl Session {
             let (member, mut connection, _) = response?;
             let query = encode(&queries[member]).into();
             let answer = connection.request_bytes(MemberRequest::ReplyQuery {
-                cascade,
+                cascade: group_id,
                 query,
                 answer_bytes,
             });
             Some((member, answer.await.ok().filter(|answer| answer.len() == answer_bytes)?))
         };
-        // Two of the first responses may be from cheaters, so the late members get their queries too.
-        let members = stream::iter(survey.responses.into_iter().map(Some)).chain(statuses);
         let answers =
             members.map(request_answer).buffer_unordered(committee.member_count()).boxed();
         match self.decode_answers(committee, &table, rows, answers).await {
             Some(replies) => Ok(Rows { replies, is_whole: table.is_whole(), is_stalled }),
             None => {
-                failed_tables.push(table);
-                Err(CheckError::NoAnswer(cascade))
+                if group_id == cascade {
+                    failures.tables.push(table);
+                } else {
+                    failures.groups.push(group_id);
+                }
+                Err(CheckError::NoAnswer(group_id))
             }
         }
     }

@@ -120,7 +120,6 @@ pub async fn run_replies(agent: Arc<Agent>, source: Source) -> Result<()> {
         }
         tick_time += TICK_SECONDS;
     }
-    let has_posted = first_epoch.is_finished();
     first_epoch.abort();
     tasks.join_all().await.into_iter().collect::<Result<()>>()?;
     let table_size = load.measure_table().await;
@@ -135,8 +134,8 @@ pub async fn run_replies(agent: Arc<Agent>, source: Source) -> Result<()> {
         results.failed_check_count,
         results.offered_count - results.saved_counts.values().sum::<u64>(),
     );
+    let has_new_replies = results.table.new_reply_count > 0;
     recorder.record(Record::Replies(results));
-    ensure!(has_posted, "the preloaded files cover every epoch of duration_seconds");
     ensure!(
         failed_count == 0,
         "{failed_count} checks for replies failed: {}",
@@ -150,6 +149,10 @@ pub async fn run_replies(agent: Arc<Agent>, source: Source) -> Result<()> {
     ensure!(
         unsaved_count == 0,
         "{unsaved_count} replies got no receipt in {MAX_POST_ATTEMPT_COUNT} attempts"
+    );
+    ensure!(
+        has_new_replies || settings.post_rate.is_empty(),
+        "no posted reply was published within duration_seconds"
     );
     Ok(())
 }

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use qmix_client::buckets::ExitGroup;
 use qmix_client::connection::ConnectionError;
 use qmix_protocol::certificate::BatchCertificate;
-use qmix_protocol::committee::Certificate;
-use qmix_protocol::replies::{MAX_FILE_REPLY_COUNT, ReplyFile, ReplyHeader, ReplyStatus};
+use qmix_protocol::committee::{Certificate, Signer};
+use qmix_protocol::replies::{MAX_FILE_REPLY_COUNT, ReplyFile, ReplyHeader, ReplyLog, ReplyStatus};
 use qmix_protocol::{Epoch, MemberIndex};
 use rand::seq::IteratorRandom;
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::UNKNOWN_HEAD_STATUS;
@@ -18,6 +20,15 @@ use crate::buckets::sync::SYNC_TIMEOUT;
 
 /// A member that waits for signatures polls this many times per maintenance interval.
 const SHARE_POLL_COUNT: u32 = 10;
+
+pub(super) async fn query_member<T: BorshDeserialize>(
+    group: &ExitGroup,
+    member: MemberIndex,
+    operation: &str,
+    body: &impl BorshSerialize,
+) -> Option<T> {
+    timeout(SYNC_TIMEOUT, group.post(member, operation, body)).await.ok()?.ok()
+}
 
 impl BucketStore {
     pub(super) async fn run_exchange_loop(self: &Arc<Self>, peer: MemberIndex, added_version: u64) {
@@ -65,7 +76,7 @@ impl BucketStore {
         operation: &str,
         body: &impl BorshSerialize,
     ) -> Option<T> {
-        timeout(SYNC_TIMEOUT, self.group.post(peer, operation, body)).await.ok()?.ok()
+        query_member(&self.group, peer, operation, body).await
     }
 
     /// Raises the floor past the batches that precede the first file, which may be deleted.
@@ -92,8 +103,6 @@ impl BucketStore {
         Some(())
     }
 
-    /// Starts at a random missing epoch, so that the peers send different files and a file that none
-    /// of them has blocks no other.
     async fn fetch_reply_files(
         self: &Arc<Self>,
         peer: MemberIndex,
@@ -101,8 +110,23 @@ impl BucketStore {
     ) -> Option<()> {
         self.adopt_certificate(status.head.as_ref()?).await;
         let last_epoch = status.head.as_ref()?.statement.epoch;
+        let files = self.download_files(&self.group, &self.replies.log, peer, last_epoch).await?;
+        self.store_reply_files(files).await;
+        Some(())
+    }
+
+    /// Returns unverified files that `log` lacks, from the member `peer` of `group`, which has those up to
+    /// `last_epoch`. Starts at a random missing epoch, so that the peers send different files and a file
+    /// that none of them has blocks no other.
+    pub(super) async fn download_files(
+        self: &Arc<Self>,
+        group: &ExitGroup,
+        log: &watch::Sender<ReplyLog>,
+        peer: MemberIndex,
+        last_epoch: Epoch,
+    ) -> Option<Vec<Arc<ReplyFile>>> {
         let first_epoch: Epoch = {
-            let log = self.replies.log.borrow();
+            let log = log.borrow();
             if log.get_head().is_none_or(|head| head.epoch < last_epoch) {
                 last_epoch
             } else {
@@ -110,12 +134,11 @@ impl BucketStore {
                 missing.filter(|&epoch| epoch <= last_epoch).choose(&mut rand::rng())?
             }
         };
-        let mut files = self.request_refill(peer, (first_epoch, last_epoch), None).await?;
+        let mut files = self.request_refill(group, peer, (first_epoch, last_epoch), None).await?;
         if files.is_empty() {
-            files.push(self.fetch_large_file(peer, first_epoch).await?);
+            files.push(self.fetch_large_file(group, log, peer, first_epoch).await?);
         }
-        self.store_reply_files(files.into_iter().map(Arc::new).collect()).await;
-        Some(())
+        Some(files.into_iter().map(Arc::new).collect())
     }
 
     /// Stores the file that this member has built if a peer has its `certificate`, which saves a download.
@@ -138,12 +161,14 @@ impl BucketStore {
     /// Requests the parts of one file in turn, for as long as it is missing. Does not verify it.
     async fn fetch_large_file(
         self: &Arc<Self>,
+        group: &ExitGroup,
+        log: &watch::Sender<ReplyLog>,
         peer: MemberIndex,
         epoch: Epoch,
     ) -> Option<ReplyFile> {
         let mut replies = Vec::new();
-        while replies.len() <= MAX_FILE_REPLY_COUNT && self.replies.log.borrow().is_missing(epoch) {
-            let part = self.request_refill(peer, (epoch, epoch), Some(replies.len() as u32));
+        while replies.len() <= MAX_FILE_REPLY_COUNT && log.borrow().is_missing(epoch) {
+            let part = self.request_refill(group, peer, (epoch, epoch), Some(replies.len() as u32));
             let ReplyFile { certificate, replies: part } = part.await?.pop()?;
             let is_last = part.len() < PART_REPLY_COUNT;
             replies.extend(part);
@@ -157,12 +182,15 @@ impl BucketStore {
 
     async fn request_refill(
         &self,
+        group: &ExitGroup,
         peer: MemberIndex,
         epochs: (Epoch, Epoch),
         part_start: Option<u32>,
     ) -> Option<Vec<ReplyFile>> {
-        let signer = &self.replies.signer;
-        let request = RefillRequest { sender: signer.index, receiver: peer, epochs, part_start };
-        self.query_peer(peer, "reply-refill", &(&request, signer.sign(&request))).await
+        let Signer { committee, index: sender, secret } = self.replies.signer.clone();
+        let sender_cascade = committee.cascade;
+        let request = RefillRequest { sender_cascade, sender, receiver: peer, epochs, part_start };
+        let signature = secret.sign(&group.committee.hash_statement(&request));
+        query_member(group, peer, "reply-refill", &(&request, signature)).await
     }
 }

@@ -3,6 +3,7 @@
 //! The reply bucket's floor is the last batch of the newest stored file, so the store keeps and
 //! refills the pages of every later file.
 
+mod copy;
 mod exchange;
 mod expiry;
 mod queries;
@@ -13,7 +14,7 @@ mod tables;
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Instant;
 
 use anyhow::Result;
@@ -55,7 +56,9 @@ pub(super) struct Replies {
     /// The epoch of a file that a peer has proved to exist.
     required_epoch: Mutex<Option<Epoch>>,
     queues: Queues,
-    pub tables: TableList,
+    pub tables: Arc<TableList>,
+    /// The tables of another cascade, for as long as this member copies them.
+    copied_tables: Mutex<Weak<TableList>>,
     pub query_pool: Arc<QueryPool>,
     /// One thread, which bounds the processor time that junk in the reply bucket can take.
     thread: ThreadPool,
@@ -67,7 +70,8 @@ impl Replies {
             path,
             log: watch::Sender::new(ReplyLog::new(signer.committee.clone())),
             queues: Queues::new(signer.committee.member_count()),
-            tables: TableList::default(),
+            tables: Arc::default(),
+            copied_tables: Mutex::default(),
             query_pool: QueryPool::get_shared()?,
             signer,
             is_loaded: AtomicBool::new(false),
@@ -82,8 +86,12 @@ impl Replies {
 }
 
 impl BucketStore {
+    pub(super) async fn run_reply_loops(self: &Arc<Self>) {
+        tokio::join!(self.run_publication_loops(), self.run_copy_loop());
+    }
+
     /// Starts once the directory lists the cascade for replies.
-    pub(super) async fn run_reply_loops(self: &Arc<Self>) -> Option<()> {
+    async fn run_publication_loops(self: &Arc<Self>) -> Option<()> {
         let (cascade, mut directory) = (self.group.committee.cascade, self.directory.clone());
         let listing = directory.wait_for(|item| item.find_reply_cascade(cascade).is_some());
         let added_version = listing.await.ok()?.find_reply_cascade(cascade)?.added_version;
@@ -93,7 +101,7 @@ impl BucketStore {
         tokio::join!(
             self.run_signing_loop(),
             self.run_expiry_loop(),
-            self.run_table_loop(),
+            self.run_table_loop(self.replies.log.subscribe(), self.replies.tables.clone()),
             join_all(exchanges)
         );
         None

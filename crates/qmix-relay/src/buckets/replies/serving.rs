@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::Signature;
 use qmix_protocol::committee::Statement;
 use qmix_protocol::replies::{MAX_DOWNLOAD_REPLY_COUNT, REPLY_BYTES, ReplyFile};
-use qmix_protocol::{Epoch, MemberIndex};
+use qmix_protocol::{CascadeId, Epoch, MemberIndex};
 use tokio::sync::{Mutex, MutexGuard};
 
 use super::Replies;
@@ -40,6 +40,9 @@ pub(super) struct Queues {
     single_epoch: Queue,
     /// One for each member, because a member that lacks a file signs no later one.
     refills: Vec<Queue>,
+    /// For the members of other exit groups.
+    copies: Queue,
+    copier_slots: Vec<Mutex<()>>,
     client_slots: Vec<Mutex<()>>,
     slot_hasher: RandomState,
 }
@@ -48,13 +51,15 @@ impl Queues {
     pub fn new(member_count: usize) -> Self {
         let create_queue = |rate| Queue::new(ByteRateLimit::new(rate, Duration::ZERO));
         let refills = (0..member_count).map(|_| create_queue(1e6)).collect();
-        let client_slots = (0..SLOT_COUNT).map(|_| Mutex::new(())).collect();
+        let create_slots = || (0..SLOT_COUNT).map(|_| Mutex::new(())).collect();
         let slot_hasher = RandomState::new();
         Self {
             range: create_queue(8e6),
             single_epoch: create_queue(4e6),
             refills,
-            client_slots,
+            copies: create_queue(8e6),
+            copier_slots: create_slots(),
+            client_slots: create_slots(),
             slot_hasher,
         }
     }
@@ -63,6 +68,8 @@ impl Queues {
 /// Its signature gives access to the queue of `sender` at `receiver`.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct RefillRequest {
+    /// The receiver's cascade, or one that copies its table.
+    pub sender_cascade: CascadeId,
     pub sender: MemberIndex,
     pub receiver: MemberIndex,
     pub epochs: EpochRange,
@@ -75,18 +82,27 @@ impl Statement for RefillRequest {
 }
 
 impl BucketStore {
-    /// Returns `None` unless a relay that now serves the cascade has signed the request for this one.
+    /// Returns `None` unless a relay that now serves or copies the cascade has signed the request for this one.
     /// In a removed cascade, that relay need not be in the committee.
     pub(in crate::buckets) async fn serve_refill(
         &self,
         (request, signature): (RefillRequest, Signature),
     ) -> Option<Vec<Arc<ReplyFile>>> {
         let (committee, directory) = (&self.group.committee, self.directory.borrow().clone());
-        let relays = directory.get_bucket_group(committee.cascade)?.relays;
+        let relays = directory.get_bucket_group(request.sender_cascade)?.relays;
         let identity = &relays.get(request.sender.index())?.identity;
         let is_valid = request.receiver == self.replies.signer.index
             && identity.verify(&committee.hash_statement(&request), &signature);
-        let queue = self.replies.queues.refills.get(request.sender.index()).filter(|_| is_valid)?;
+        is_valid.then_some(())?;
+        let (queues, sender_index) = (&self.replies.queues, request.sender.index());
+        let (queue, _slot) = if request.sender_cascade == committee.cascade {
+            (queues.refills.get(sender_index)?, None)
+        } else {
+            let copies = directory.list_reply_copies(committee.cascade);
+            let copy_index = copies.iter().position(|&id| id == request.sender_cascade)?;
+            let slot = queues.copier_slots.get(copy_index * relays.len() + sender_index)?;
+            (&queues.copies, Some(slot.lock().await))
+        };
         let list_files = || match request.part_start {
             Some(index) => Vec::from_iter(self.replies.copy_part(request.epochs.0, index as usize)),
             None => self.replies.list_files(request.epochs),

@@ -9,6 +9,7 @@ use qmix_protocol::directory::Directory;
 use qmix_protocol::replies::{
     LookupRequest, ReplyLog, ReplyStatus, ReplyTable, TableQuery, TableStatus,
 };
+use tokio::sync::watch;
 
 use super::Replies;
 use crate::buckets::BucketStore;
@@ -40,13 +41,18 @@ impl TableList {
 }
 
 impl BucketStore {
-    pub(super) async fn run_table_loop(self: &Arc<Self>) {
-        let (mut logs, mut directories) = (self.replies.log.subscribe(), self.directory.clone());
+    pub(super) async fn run_table_loop(
+        self: &Arc<Self>,
+        mut logs: watch::Receiver<ReplyLog>,
+        tables: Arc<TableList>,
+    ) {
+        let mut directories = self.directory.clone();
         loop {
             let (log, directory) =
                 (logs.borrow_and_update().clone(), directories.borrow_and_update().clone());
-            let build_table = move |store: &Self| {
-                store.replies.tables.build_table(&log, &directory);
+            let tables = tables.clone();
+            let build_table = move |_: &Self| {
+                tables.build_table(&log, &directory);
                 Ok(())
             };
             self.run_in_pool(&self.replies.thread, build_table).await.ok();
@@ -70,7 +76,8 @@ impl BucketStore {
 
 impl Replies {
     fn list_tables(&self) -> Vec<Arc<ReplyTable>> {
-        self.tables.0.lock().clone()
+        let lists = [Some(self.tables.clone()), self.copied_tables.lock().upgrade()];
+        lists.iter().flatten().flat_map(|list| list.0.lock().clone()).collect()
     }
 
     pub async fn answer_query(&self, query: TableQuery) -> Result<Vec<u8>, RouteError> {

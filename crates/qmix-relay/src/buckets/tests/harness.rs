@@ -132,7 +132,7 @@ impl Volume for Member {
 
 async fn serve_request(
     State(member): State<Arc<Member>>,
-    Path(operation): Path<String>,
+    Path((_, operation)): Path<(CascadeId, String)>,
     body: Bytes,
 ) -> Result<Response, (StatusCode, String)> {
     if operation == "feed" {
@@ -334,13 +334,13 @@ impl Group {
             let address =
                 format!("{}:{}", links.hosts[index], listener.local_addr().unwrap().port());
             let member = Arc::new(Member::default());
-            let path = format!("/v1/cascades/{CASCADE}/buckets/{{operation}}");
+            let path = "/v1/cascades/{cascade}/buckets/{operation}";
             // The frames that close an idle connection would count as received bytes in a slow run.
             let limits = ServerLimits { read_timeout: TIMEOUT, ..ServerLimits::new(20_000) };
             let server = Server {
                 acceptor: PublicAcceptor::without_health(secret),
                 router: Router::new()
-                    .route(&path, post(serve_request))
+                    .route(path, post(serve_request))
                     .route(
                         qmix_client::directory::RELAY_VERSION_PATH,
                         axum::routing::get(vec![0_u8; 8]),

@@ -1,6 +1,7 @@
 //! Reply files, from the reply bucket to a source's passphrase.
 
 mod attacks;
+mod copies;
 mod custody;
 mod filter;
 mod measurements;

@@ -63,7 +63,8 @@ async fn every_request_for_files_has_a_rate_limit_and_only_members_refill() {
     let (store, epochs) = (group.get_store(0), (Epoch(0), Epoch(0)));
     let encode_refill = |signer: usize, receiver| {
         let (sender, receiver) = (MemberIndex(1), MemberIndex(receiver));
-        let request = RefillRequest { sender, receiver, epochs, part_start: None };
+        let request =
+            RefillRequest { sender_cascade: CASCADE, sender, receiver, epochs, part_start: None };
         encode(&(&request, group.configs[signer].signer.sign(&request)))
     };
     for (operation, body, bytes_per_second) in [

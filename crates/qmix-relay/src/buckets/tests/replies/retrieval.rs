@@ -19,16 +19,16 @@ use super::*;
 const OTHER_REPLY_COUNT: u32 = 200;
 
 /// The tag of the thread that `seed` has with the key of `mailbox`.
-fn derive_tag(seed: &ReplySeed, mailbox: usize, key_index: usize) -> ReplyTag {
+pub(super) fn derive_tag(seed: &ReplySeed, mailbox: usize, key_index: usize) -> ReplyTag {
     ReplyTag::derive(&seed.derive_key(&get_key(mailbox).get_public().sealing_key), key_index)
 }
 
-fn build_tagged_reply(mailbox: usize, epoch: u64, text: &str) -> Reply {
+pub(super) fn build_tagged_reply(mailbox: usize, epoch: u64, text: &str) -> Reply {
     sign_tagged_reply(mailbox, epoch, derive_tag(&SEED, mailbox, 0), seal_reply(mailbox, text))
 }
 
 /// Returns replies to other sources, in turn from mailbox 0 and 1.
-fn build_other_replies(epoch: u64, count: u32) -> Vec<Reply> {
+pub(super) fn build_other_replies(epoch: u64, count: u32) -> Vec<Reply> {
     let ciphertext = seal_reply(0, "").ciphertext;
     let build_reply = |index: u32| {
         let sealed = SealedReply { encapsulation: rand::random(), ciphertext };
@@ -39,7 +39,7 @@ fn build_other_replies(epoch: u64, count: u32) -> Vec<Reply> {
 
 impl Group {
     /// Publishes other sources' replies in epoch 0, and the reply "genuine" of mailbox 0 in epoch 1.
-    async fn start_with_table() -> (Self, [Arc<ReplyFile>; 2]) {
+    pub(super) async fn start_with_table() -> (Self, [Arc<ReplyFile>; 2]) {
         let mut group = Self::start_with_replies();
         group.add_epoch(0, &build_other_replies(0, OTHER_REPLY_COUNT));
         group.add_epoch(1, &[build_tagged_reply(0, 1, "genuine")]);
@@ -48,7 +48,7 @@ impl Group {
     }
 
     /// Waits until all members have the table whose newest file is that of `epoch`, and returns that file.
-    async fn wait_for_table(&self, epoch: u64) -> Arc<ReplyFile> {
+    pub(super) async fn wait_for_table(&self, epoch: u64) -> Arc<ReplyFile> {
         let file = self.wait_for_file(ALL_MEMBERS, epoch).await;
         self.wait_for_stores("the table is built", ALL_MEMBERS, |store| {
             let tables = store.get_table_status().unwrap().tables;
@@ -65,7 +65,7 @@ impl Group {
     }
 
     /// A reply that follows omitted ones has the prefix "...".
-    async fn check_texts(
+    pub(super) async fn check_texts(
         &self,
         seed: &ReplySeed,
         mailbox: usize,
@@ -79,7 +79,7 @@ impl Group {
         error.map_or_else(|| Ok(texts.collect()), Err)
     }
 
-    fn build_table(&self, files: &[Arc<ReplyFile>]) -> ReplyTable {
+    pub(super) fn build_table(&self, files: &[Arc<ReplyFile>]) -> ReplyTable {
         let mut log = ReplyLog::new(self.configs[0].signer.committee.clone());
         files.iter().for_each(|file| log.insert_file(file.clone()).unwrap());
         ReplyTable::build(&log, &self.client_directory.borrow()).unwrap()
@@ -87,7 +87,7 @@ impl Group {
 
     /// Makes the first `cheater_count` members claim that the table of `files` is that of `head`, and
     /// answer from it. The others respond later, which gives the cheaters the most influence.
-    fn serve_false_table(&self, cheater_count: usize, files: &[Arc<ReplyFile>], head: &ReplyFile) {
+    pub(super) fn serve_false_table(&self, cheater_count: usize, files: &[Arc<ReplyFile>], head: &ReplyFile) {
         let table = Arc::new(self.build_table(files));
         for member in ALL_MEMBERS.skip(cheater_count) {
             self.set_behavior(member, Behavior::Delay(Duration::from_millis(50)));
@@ -234,11 +234,11 @@ async fn no_number_of_exits_forges_a_retrieved_reply_but_the_newsrooms_key_does(
     }
 }
 
-type QueryTrace = Arc<Mutex<Vec<(usize, TableQuery, usize)>>>;
+pub(super) type QueryTrace = Arc<Mutex<Vec<(usize, TableQuery, usize)>>>;
 
 impl Group {
     /// Records each query that one of `members` answers, with that member and the answer's length.
-    fn record_queries(&self, members: std::ops::Range<usize>) -> QueryTrace {
+    pub(super) fn record_queries(&self, members: std::ops::Range<usize>) -> QueryTrace {
         let trace = QueryTrace::default();
         for (member, trace) in members.map(|member| (member, trace.clone())) {
             self.set_rewriter(member, move |operation, body, response| {
@@ -357,4 +357,30 @@ async fn table_that_two_exits_list_is_not_queried_but_one_of_three_is() {
             result => panic!("{result:?}"),
         }
     }
+}
+
+/// Otherwise every check would fail while the members build it, which takes seconds at a million replies.
+#[tokio::test(flavor = "multi_thread")]
+async fn member_has_the_table_of_a_file_before_it_signs_the_file() {
+    let (mut group, _) = Group::start_with_table().await;
+    // No member gets another's signature, so the file is not certified.
+    for member in ALL_MEMBERS {
+        group.set_rewriter(member, |operation, _, response| match operation {
+            "reply-status" => Vec::new(),
+            _ => response,
+        });
+    }
+    group.add_epoch(2, &[build_tagged_reply(0, 2, "uncertified")]);
+    for store in ALL_MEMBERS.map(|member| group.get_store(member)) {
+        let get_share = || store.get_reply_status().unwrap().share;
+        wait_until("the member signs", || get_share().is_some_and(|share| share.0.epoch.0 == 2)).await;
+        let tables = store.get_table_status().unwrap().tables;
+        assert_eq!(tables[0].head_digest, get_share().unwrap().0.compute_digest());
+    }
+    assert_eq!(group.check_texts(&SEED, 0).await.unwrap(), ["genuine"]);
+    group.clear_rewriters();
+    let files = [0, 1, 2].map(|epoch| group.wait_for_file(ALL_MEMBERS, epoch));
+    let table = group.build_table(&futures_util::future::join_all(files).await);
+    assert_eq!(group.get_store(0).get_table_status().unwrap().tables[0], *table.header());
+    assert_eq!(group.check_texts(&SEED, 0).await.unwrap(), ["genuine", "uncertified"]);
 }
