@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use qmix_crypto::retrieval::combine_answers;
 use qmix_protocol::context::encode;
 use qmix_protocol::directory::{Cascade, CascadeState};
-use qmix_protocol::replies::{MAX_DOWNLOAD_REPLY_COUNT, ReplyStatus, TableQuery};
+use qmix_protocol::replies::{MAX_DOWNLOAD_REPLY_COUNT, ReplyStatus, TableQuery, TableStatus};
 use qmix_protocol::{CascadeId, MemberIndex};
 
 use super::retrieval::{QueryTrace, build_other_replies, build_tagged_reply};
@@ -52,9 +52,12 @@ impl Group {
         rewrite: impl Fn(Vec<u8>) -> Vec<u8> + Clone + Send + 'static,
     ) {
         for (member, rewrite) in members.map(|member| (member, rewrite.clone())) {
-            self.set_rewriter(member, move |operation, _, response| {
-                if operation == name { rewrite(response) } else { response }
-            });
+            self.set_rewriter(
+                member,
+                move |operation, _, response| {
+                    if operation == name { rewrite(response) } else { response }
+                },
+            );
         }
     }
 }
@@ -96,8 +99,11 @@ async fn whole_copying_group_cannot_hide_a_reply() {
     let (mut group, [first, second]) = Group::start_with_table().await;
     let copy = group.start_copy();
     copy.wait_for_copy(&second).await;
-    // It certifies nothing, so it offers an earlier table of the reply cascade.
-    copy.serve_false_table(MEMBER_COUNT, std::slice::from_ref(&first), &first);
+    // In the reply cascade's own group, this status would hide the reply.
+    let tables = vec![group.build_table(std::slice::from_ref(&first)).header().clone()];
+    let status =
+        TableStatus { head: Some(first.certificate.clone()), tables, ..Default::default() };
+    copy.rewrite_operation(ALL_MEMBERS, "reply-table", move |_| encode(&status));
     group.expect_checks(&["genuine"]).await;
     copy.rewrite_operation(ALL_MEMBERS, "reply-query", flip_last_bit);
     group.expect_checks(&["genuine"]).await;
@@ -162,8 +168,13 @@ async fn only_members_of_an_active_cascade_get_files_to_copy() {
     let _copy = group.start_copy();
     let request_files = async |signer: usize| {
         let (sender, receiver, epochs) = (MemberIndex(1), MemberIndex(0), (Epoch(0), Epoch(0)));
-        let request =
-            RefillRequest { sender_cascade: COPY_CASCADE, sender, receiver, epochs, part_start: None };
+        let request = RefillRequest {
+            sender_cascade: COPY_CASCADE,
+            sender,
+            receiver,
+            epochs,
+            part_start: None,
+        };
         let body = encode(&(&request, group.configs[signer].signer.sign(&request)));
         group.get_store(0).handle_request("reply-refill", &body).await.is_ok()
     };

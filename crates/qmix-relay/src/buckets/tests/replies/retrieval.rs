@@ -19,7 +19,7 @@ use super::*;
 const OTHER_REPLY_COUNT: u32 = 200;
 
 /// The tag of the thread that `seed` has with the key of `mailbox`.
-pub(super) fn derive_tag(seed: &ReplySeed, mailbox: usize, key_index: usize) -> ReplyTag {
+fn derive_tag(seed: &ReplySeed, mailbox: usize, key_index: usize) -> ReplyTag {
     ReplyTag::derive(&seed.derive_key(&get_key(mailbox).get_public().sealing_key), key_index)
 }
 
@@ -87,7 +87,7 @@ impl Group {
 
     /// Makes the first `cheater_count` members claim that the table of `files` is that of `head`, and
     /// answer from it. The others respond later, which gives the cheaters the most influence.
-    pub(super) fn serve_false_table(&self, cheater_count: usize, files: &[Arc<ReplyFile>], head: &ReplyFile) {
+    fn serve_false_table(&self, cheater_count: usize, files: &[Arc<ReplyFile>], head: &ReplyFile) {
         let table = Arc::new(self.build_table(files));
         for member in ALL_MEMBERS.skip(cheater_count) {
             self.set_behavior(member, Behavior::Delay(Duration::from_millis(50)));
@@ -373,7 +373,8 @@ async fn member_has_the_table_of_a_file_before_it_signs_the_file() {
     group.add_epoch(2, &[build_tagged_reply(0, 2, "uncertified")]);
     for store in ALL_MEMBERS.map(|member| group.get_store(member)) {
         let get_share = || store.get_reply_status().unwrap().share;
-        wait_until("the member signs", || get_share().is_some_and(|share| share.0.epoch.0 == 2)).await;
+        wait_until("the member signs", || get_share().is_some_and(|share| share.0.epoch.0 == 2))
+            .await;
         let tables = store.get_table_status().unwrap().tables;
         assert_eq!(tables[0].head_digest, get_share().unwrap().0.compute_digest());
     }
