@@ -116,14 +116,15 @@ fn get_epoch_duration(parameters: &Parameters) -> Duration {
 }
 
 impl SourceCore {
-    /// Returns one epoch, stretched as the network has stretched the page interval. So the dummy checks
-    /// of any number of pages remain a fixed share of the cover that the cascades carry.
+    /// Returns one epoch, stretched twice as much as the network has stretched the page interval. The dummy
+    /// checks of 2 million pages then take under half of an exit member's one thread on two cores. Near its
+    /// capacity, the retries of refused checks would keep it overloaded.
     fn compute_round_interval(&self) -> Option<Duration> {
         let directory = self.get_directory();
         let parameters = &directory.get_reply_cascade()?.parameters;
         let page_interval_ms = self.get_page_interval().unwrap_or_default().as_millis() as f64;
         let factor = page_interval_ms / f64::from(parameters.page_interval_ms.max(1));
-        Some(get_epoch_duration(parameters).mul_f64(factor.max(1.0)))
+        Some(get_epoch_duration(parameters).mul_f64(2.0 * factor.max(1.0) - 1.0))
     }
 
     /// The task ends when the last clone of the feed is dropped.

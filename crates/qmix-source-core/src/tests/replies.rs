@@ -75,11 +75,11 @@ fn measure_dummy_rate(
 }
 
 #[test]
-fn two_million_pages_that_open_in_a_surge_make_about_35_dummy_checks_a_second() {
+fn two_million_pages_that_open_in_a_surge_make_about_17_dummy_checks_a_second() {
     let interval_ms = Parameters::MAX_PAGE_INTERVAL_MS;
-    let (rate, first_time) = measure_dummy_rate(2e6, interval_ms, Duration::from_hours(5 * 24));
-    assert!((25.0..45.0).contains(&rate), "{rate} checks/s");
-    assert!(first_time > Duration::from_hours(6), "the first check is at {first_time:?}");
+    let (rate, first_time) = measure_dummy_rate(2e6, interval_ms, Duration::from_hours(20 * 24));
+    assert!((13.0..21.0).contains(&rate), "{rate} checks/s");
+    assert!(first_time > Duration::from_hours(12), "the first check is at {first_time:?}");
     let interval_ms = Parameters::default().page_interval_ms;
     let (rate, first_time) = measure_dummy_rate(2e6, interval_ms, Duration::from_hours(5));
     assert!(rate > 2500.0 && first_time <= 15 * MINUTE, "{rate} checks/s from {first_time:?}");

@@ -261,11 +261,13 @@ impl ReplyLoad {
         };
         let seed = if is_preloaded { &self.preloaded_seed } else { &self.seed };
         let (name, seed) = (get_mailbox_name(mailbox as u32), seed.clone());
-        let (replies, error) = self.source.check_replies(|| seed, &name).await;
+        let (mut replies, error) = self.source.check_replies(|| seed, &name).await;
         ensure!(
-            replies.iter().all(|reply| *reply.text == name.as_bytes()),
+            replies.iter().all(|reply| *reply.text == reply.mailbox.as_bytes()),
             "a check of {name} returned a wrong reply"
         );
+        // The row may also have another mailbox's probe for the same passphrase.
+        replies.retain(|reply| reply.mailbox == name);
         let state = &mut *self.lock_state();
         if let Some(error) = error {
             state.results.failed_check_count += 1;
