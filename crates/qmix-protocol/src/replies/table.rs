@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use qmix_crypto::retrieval::{BLOCK_BYTES, Block, scan_column};
 use qmix_crypto::{Digest, MerkleTree};
+use rayon::prelude::*;
 
 use super::query::{HASH_COUNT, RowPrefix, hash_row, hash_thread};
 use super::{
@@ -177,14 +178,17 @@ impl ReplyTable {
         hash_row(&self.list_origins(row), &blocks)
     }
 
-    /// Answers all `queries` in one pass over the table. Each must pass [`TableHeader::has_valid_lengths`].
+    /// Answers all `queries` in one pass over the table, on the current Rayon pool. Each must pass
+    /// [`TableHeader::has_valid_lengths`].
     pub fn answer_queries(&self, queries: &[&TableQuery]) -> Vec<Vec<u8>> {
         let mut answers = vec![Vec::new(); queries.len()];
         for (index, columns) in self.sections.iter().enumerate() {
             let shares = Vec::from_iter(queries.iter().map(|query| &query.shares[index][..]));
-            for column in columns {
+            let compute_sums = |column: &Column| {
                 let blocks = column.iter().map(|&(row, location)| (row, self.get_block(location)));
-                let sums = scan_column(&Vec::from_iter(blocks), &shares);
+                scan_column(&Vec::from_iter(blocks), &shares)
+            };
+            for sums in Vec::from_par_iter(columns.par_iter().with_max_len(1).map(compute_sums)) {
                 answers
                     .iter_mut()
                     .zip(sums)

@@ -1,7 +1,7 @@
 //! The share of a relay's processor and uplink that requests for replies can take.
 //!
-//! A thread takes all waiting queries for one table and answers them in one pass over it, so a query
-//! costs less as the load rises.
+//! One pass over a table answers all waiting queries for it, so a query costs less as the load rises. The
+//! threads share each pass, which makes the wait shorter by their count than a pass for each would.
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
@@ -41,7 +41,9 @@ struct PendingQuery {
 }
 
 pub struct QueryPool {
-    threads: ThreadPool,
+    /// One thread, which runs one operation at a time on `threads`.
+    dispatcher: ThreadPool,
+    threads: Arc<rayon::ThreadPool>,
     pending_queries: Arc<Mutex<VecDeque<PendingQuery>>>,
     request_permits: Semaphore,
     prefix_permits: Vec<Semaphore>,
@@ -66,8 +68,17 @@ impl QueryPool {
     fn new() -> Result<Self> {
         let thread_count =
             (std::thread::available_parallelism()?.get() / 2).clamp(1, MAX_THREAD_COUNT);
+        let threads = rayon::ThreadPoolBuilder::new()
+            .num_threads(thread_count)
+            .thread_name(|_| "reply-queries".into())
+            .start_handler(|_| {
+                // Tips come first when the cores are busy. Only on Linux is the priority that of one thread.
+                #[cfg(target_os = "linux")]
+                rustix::process::setpriority_process(None, THREAD_NICENESS).ok();
+            });
         Ok(Self {
-            threads: ThreadPool::new("reply-queries", thread_count)?,
+            dispatcher: ThreadPool::new("reply-dispatch", 1)?,
+            threads: threads.build()?.into(),
             pending_queries: Arc::default(),
             request_permits: Semaphore::new(MAX_REQUEST_COUNT),
             prefix_permits: (0..SLOT_COUNT)
@@ -90,13 +101,9 @@ impl QueryPool {
         &self,
         operation: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, RouteError> {
-        let run_operation = || {
-            // Tips come first when the cores are busy. Only on Linux is the priority that of one thread.
-            #[cfg(target_os = "linux")]
-            rustix::process::setpriority_process(None, THREAD_NICENESS).ok();
-            Ok(operation())
-        };
-        self.threads.run_operation(run_operation).await.map_err(build_overload_error)
+        let threads = self.threads.clone();
+        let run_operation = move || Ok(threads.install(operation));
+        self.dispatcher.run_operation(run_operation).await.map_err(build_overload_error)
     }
 
     /// `query` must have the lengths of `table`.
