@@ -148,7 +148,8 @@ impl BucketStore {
         let update_log = move |_: &Self| {
             let mut log = sender.borrow().clone();
             update(&mut log);
-            Ok(drop(sender.send_replace(log)))
+            sender.send_replace(log);
+            Ok(())
         };
         self.run_in_pool(&self.replies.thread, update_log).await.ok();
     }
