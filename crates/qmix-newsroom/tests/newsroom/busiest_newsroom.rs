@@ -3,15 +3,17 @@
 use std::io::Write;
 use std::time::{Duration, Instant};
 
-use qmix_crypto::TipId;
+use bytes::Bytes;
+use qmix_crypto::{MAX_PART_BYTES, TipId, TipPart, seal_marked_part};
 use qmix_newsroom::{
     Follower, Inbox, ListWindow, NewsroomError, StoredTip, TipFilter, drain_spool,
 };
 use qmix_protocol::BatchNumber;
+use rayon::prelude::*;
 use tokio::task::block_in_place;
 use tokio::time::{interval, sleep};
 
-use crate::exit_group::{CASCADE, MockExitGroup, Workspace, build_entries, get_key};
+use crate::exit_group::{CASCADE, CONTEXT, MockExitGroup, Workspace, build_entries, get_key};
 
 /// The tips of one batch at 3,000 tips/s.
 const BATCH_TIP_COUNT: usize = 10_500;
@@ -23,11 +25,28 @@ fn read_written_bytes() -> u64 {
     text.lines().find_map(|line| line.strip_prefix("write_bytes: ")).unwrap().parse().unwrap()
 }
 
-/// Takes the steps of `fetch`, for tips of the full size and lines as long as their JSON.
+/// Like [`build_entries`], for tips that each start a thread.
+fn build_thread_entries(entry_count: usize, tip_count: usize) -> Bytes {
+    let (key, body) = (get_key().get_public().sealing_key, [b'x'; MAX_PART_BYTES - 1]);
+    let seal = |_| {
+        let header = (TipPart { index: 0, count: 1, reply_key: rand::random() }, None, true);
+        let tip_id = TipId(rand::random());
+        seal_marked_part(&mut rand::rng(), CONTEXT.network, 0, &key, tip_id, header, &body).unwrap()
+    };
+    let entries: Vec<_> = (0..tip_count).into_par_iter().map(seal).collect();
+    [entries.concat().into(), build_entries(entry_count - tip_count, 0)].concat().into()
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 #[ignore = "a measurement"]
 async fn measure_fetch() {
-    let batches = [(); 20].map(|()| build_entries(BATCH_TIP_COUNT, BATCH_TIP_COUNT));
+    time_fetch("without reply keys", build_entries).await;
+    time_fetch("with reply keys", build_thread_entries).await;
+}
+
+/// Takes the steps of `fetch`, for tips of the full size and lines as long as their JSON.
+async fn time_fetch(name: &str, build_batch: fn(usize, usize) -> Bytes) {
+    let batches = [(); 20].map(|()| build_batch(BATCH_TIP_COUNT, BATCH_TIP_COUNT));
     let (group, Workspace { inbox, root }) =
         (MockExitGroup::start(&batches).await, Workspace::new());
     let (file, mut tip_count) = (std::fs::File::create(root.path().join("output")).unwrap(), 0);
@@ -49,7 +68,7 @@ async fn measure_fetch() {
     let (total_time, expected_count) = (start_time.elapsed(), batches.len() * BATCH_TIP_COUNT);
     assert_eq!(tip_count, expected_count);
     println!(
-        "downloaded after {download_time:.2?}, stored after {storage_time:.2?}, printed after \
+        "{name}: downloaded after {download_time:.2?}, stored after {storage_time:.2?}, printed after \
          {total_time:.2?}: {:.0} tips/s",
         tip_count as f64 / total_time.as_secs_f64()
     );
@@ -74,7 +93,8 @@ fn time_page_requests(inbox: &Inbox) -> [Duration; 2] {
 }
 
 /// The inbox starts with 10 million short tips. Then 3,000 tips/s of the full size arrive, first alone
-/// in their bucket, and then as 40% of it, as when the other mailboxes follow the lab's skew.
+/// in their bucket, and then as 40% of it, as when the other mailboxes follow the lab's skew. The last
+/// round repeats that with reply keys.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 #[ignore = "a measurement that takes 3 GB"]
 async fn measure_serve_with_10_million_tips() {
@@ -84,11 +104,14 @@ async fn measure_serve_with_10_million_tips() {
         let tips = Vec::from_iter((0..1_000_000).map(|_| (TipId(rand::random()), b"tip".into())));
         block_in_place(|| inbox.store_tips(CASCADE, BatchNumber(0), &tips)).unwrap();
     }
-    let entry_counts = [BATCH_TIP_COUNT, BATCH_TIP_COUNT * 5 / 2];
-    let batches =
-        entry_counts.map(|count| [(); BATCH_COUNT].map(|()| build_entries(count, BATCH_TIP_COUNT)));
+    let shared_count = BATCH_TIP_COUNT * 5 / 2;
+    let batches = [
+        [(); BATCH_COUNT].map(|()| build_entries(BATCH_TIP_COUNT, BATCH_TIP_COUNT)),
+        [(); BATCH_COUNT].map(|()| build_entries(shared_count, BATCH_TIP_COUNT)),
+        [(); BATCH_COUNT].map(|()| build_thread_entries(shared_count, BATCH_TIP_COUNT)),
+    ];
     let group = MockExitGroup::start(batches.as_flattened()).await;
-    group.requests.hidden_batch_count.send_replace(2 * BATCH_COUNT);
+    group.requests.hidden_batch_count.send_replace(batches.len() * BATCH_COUNT);
     inbox.open_read_connection().unwrap();
     let start_time = Instant::now();
     let mut expected_count = inbox.get_reader().count_tips().unwrap().total;

@@ -15,6 +15,7 @@ mod mirrors;
 mod network;
 mod newsroom;
 mod newsroom_list;
+mod newsroom_times;
 mod output_streams;
 mod page_interval;
 mod relay_check;

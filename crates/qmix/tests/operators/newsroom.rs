@@ -15,11 +15,11 @@ use rustix::process::Signal;
 use crate::network::{CONFIG, Network, request_page};
 use crate::support::{Process, TIMEOUT, assert_exit_code, parse_json_lines, wait_until};
 
-const KEY: &str = "newsroom-0/secret.key";
+pub const KEY: &str = "newsroom-0/secret.key";
 const OTHER_INBOX: &str = "another inbox has acknowledged";
 
 /// Starts one group. `relay_settings` precedes the content of each `relay.toml`.
-fn start_network(relay_settings: &str) -> Network {
+pub fn start_network(relay_settings: &str) -> Network {
     let network = Network::create(1);
     network.operators.sign_and_publish();
     for index in 0..4 {
