@@ -6,16 +6,16 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Mutex;
 
-use rusqlite::{Connection, OptionalExtension};
+use rusqlite::{Connection, OptionalExtension, Row};
 
 use super::Inbox;
-use super::lookup::find_previous_sequence;
+use super::lookup::{find_previous_sequence, find_row};
 use super::recovery::skip_unreadable_row;
 use super::schema::BLOCK_SEQUENCE_COUNT;
-use super::tips::{read_last_sequence, read_sequence};
+use super::tips::{CHUNK_TIP_COUNT, read_last_sequence, read_sequence};
 use crate::{NewsroomError, TipCounts, TipFilter};
 
-const END_SEQUENCE: u64 = i64::MAX as u64;
+pub(super) const END_SEQUENCE: u64 = i64::MAX as u64;
 const INDEXED_TIPS: &str = "tips INDEXED BY tips_by_read_state";
 
 /// Selects a part of the matches of a [`TipFilter`], which are ordered newest first.
@@ -179,6 +179,38 @@ impl Inbox {
             let incomplete = read_count(connection, "WHERE long_tip_id IS NOT NULL")?;
             Ok(TipCounts { total, unread, incomplete })
         })
+    }
+
+    /// Returns those results of [`Inbox::find_tips`] that are among the ascending `sequences`. Only a
+    /// search text makes it read other tips.
+    pub fn find_listed_tips(
+        &self,
+        filter: &TipFilter,
+        sequences: &[u64],
+    ) -> Result<Vec<u64>, NewsroomError> {
+        if !filter.text.is_empty() {
+            let mut matches = self.find_tips(filter)?;
+            matches.retain(|sequence| sequences.binary_search(sequence).is_ok());
+            return Ok(matches);
+        }
+        let mut matches = Vec::new();
+        let read_state = |row: &Row| Ok(row.get(0).unwrap_or(false));
+        for chunk in sequences.rchunks(CHUNK_TIP_COUNT) {
+            self.run(|connection| {
+                let snapshot = connection.transaction()?;
+                for &sequence in chunk.iter().rev().filter(|&&sequence| sequence <= END_SEQUENCE) {
+                    // An unreadable tip counts as unread.
+                    let row = find_row(&snapshot, "is_read", sequence, read_state);
+                    let is_read = skip_unreadable_row(row)?.unwrap_or(Some(false));
+                    if is_read.is_some_and(|is_read| !(is_read && filter.is_unread_only)) {
+                        matches.push(sequence);
+                    }
+                }
+                Ok(())
+            })?;
+        }
+        matches.dedup();
+        Ok(matches)
     }
 
     /// Returns `window` of the result of [`Inbox::find_tips`]. Only a search text makes it read every tip.

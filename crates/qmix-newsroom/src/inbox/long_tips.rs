@@ -19,7 +19,7 @@ use super::missing_entries::move_entries;
 use super::print_cursor::hash_print_event;
 use super::recovery::skip_unreadable_row;
 use super::repair::overwrite_tips;
-use super::threads::{UNKNOWN_KEY_ID, find_thread, mark_thread_start, merge_empty_thread};
+use super::threads::{UNKNOWN_KEY_ID, find_thread, merge_empty_thread};
 use super::tips::hash_tip;
 use super::{Inbox, StoredTip};
 use crate::NewsroomError;
@@ -158,14 +158,11 @@ impl Inbox {
             if !self.admit_entry(transaction, digest)? && !is_earlier {
                 return Ok(false);
             }
-            let sequence = self.insert_row(transaction, *id, thread_id, body)?;
+            let sequence = self.insert_row(transaction, *id, thread_id, *starts_thread, body)?;
             self.record_entry(transaction, sequence, digest)?;
             if let Some(position) = position {
                 let sql = "UPDATE tips SET first_sequence = ?2 WHERE sequence = ?1";
                 transaction.execute(sql, [sequence, position])?;
-            }
-            if *starts_thread {
-                mark_thread_start(transaction, sequence)?;
             }
             return self.record_entry(transaction, sequence, part_digest).map(|()| true);
         }
@@ -213,16 +210,16 @@ impl Inbox {
         // A part can equal its own marker, so an earlier, equal body does not make this a repeat.
         let tip_digest = hash_tip(public_id, thread_id, &body);
         self.insert_digest(transaction, tip_digest)?;
-        let sequence = self.insert_row(transaction, public_id, thread_id, &body)?;
+        // Cascades have no common order, so a follow-up can arrive before the tip that starts its thread.
+        let starts_thread =
+            *starts_thread || earlier_tip.as_ref().is_some_and(|tip| tip.starts_thread);
+        let sequence = self.insert_row(transaction, public_id, thread_id, starts_thread, &body)?;
         self.record_entry(transaction, sequence, listed_digest)?;
         self.record_entry(transaction, sequence, tip_digest)?;
         if let Some(tip) = &earlier_tip {
             move_entries(transaction, tip.sequence, sequence)?;
             let sql = "REPLACE INTO replaced_tips VALUES (?1, ?2)";
             transaction.prepare_cached(sql)?.execute([tip.sequence, tip.first_sequence])?;
-        }
-        if *starts_thread || earlier_tip.as_ref().is_some_and(|tip| tip.starts_thread) {
-            mark_thread_start(transaction, sequence)?;
         }
         let (long_tip_id, ranges) = (ranges.contains(&None))
             .then(|| (self.blind_digest(long_tip_digest), encode(&ranges)))

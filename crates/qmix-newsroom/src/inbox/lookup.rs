@@ -12,7 +12,7 @@ use super::recovery::skip_unreadable_row;
 use super::tips::read_sequence;
 
 /// Returns the sequences in `range` that the index has, or `None` if it is unreadable.
-fn list_indexed_sequences(
+pub(super) fn list_indexed_sequences(
     connection: &Connection,
     range: RangeInclusive<u64>,
 ) -> rusqlite::Result<Option<BTreeSet<u64>>> {

@@ -61,6 +61,10 @@ impl Inbox {
         digest: Digest,
     ) -> rusqlite::Result<bool> {
         let is_new = self.insert_digest(transaction, digest)?;
+        // The deletion takes several times as long, even without a row.
+        if !self.is_requested(transaction, digest)? {
+            return Ok(is_new);
+        }
         let sql = "DELETE FROM tip_entries WHERE is_missing AND digest = ?1
                    RETURNING CAST(sequence AS INTEGER)";
         let sequences: Vec<i64> = (transaction.prepare_cached(sql)?)
@@ -69,12 +73,8 @@ impl Inbox {
         for sequence in &sequences {
             self.insert_digest(transaction, hash_copy_mark(sequence.cast_unsigned()))?;
         }
-        let is_missing = !sequences.is_empty();
-        if is_missing {
-            let mark = hash_repeat_mark(read_last_sequence(transaction)? + 1);
-            self.insert_digest(transaction, mark)?;
-        }
-        Ok(is_new || is_missing)
+        let mark = hash_repeat_mark(read_last_sequence(transaction)? + 1);
+        self.insert_digest(transaction, mark).map(|_| true)
     }
 
     pub(super) fn is_requested(

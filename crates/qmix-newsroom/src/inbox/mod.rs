@@ -53,6 +53,8 @@ const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 const TRUNCATION_TIMEOUT: Duration = Duration::from_millis(250);
 /// Each tip changes a random page of `tip_digests`. A small cache writes those pages several times.
 const PAGE_CACHE_KIB: i64 = 64 << 10;
+/// Exceeds the statements that store a tip, which would otherwise evict each other.
+const STATEMENT_CACHE_CAPACITY: usize = 64;
 const FIRST_KEY_ID: i64 = 1;
 /// The value of `auto_vacuum` with which a database can return its free pages to the file system.
 const INCREMENTAL_VACUUM: u8 = 2;
@@ -422,6 +424,7 @@ fn open_connection(
 
 fn set_connection_options(connection: &Connection, is_exclusive: bool) -> rusqlite::Result<()> {
     connection.busy_timeout(BUSY_TIMEOUT)?;
+    connection.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
     if is_exclusive {
         connection.pragma_update(None, "locking_mode", "EXCLUSIVE")?;
     }

@@ -3,13 +3,16 @@
 //! Printing a tip and recording that cannot be atomic. Printing comes first, so no tip is omitted,
 //! and each tip that may be a repeat is marked.
 
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::{Digest, hash_value};
 use qmix_protocol::context::encode;
 use rusqlite::{Connection, OptionalExtension, Row};
 
 use super::long_tips::list_incomplete_tips;
-use super::lookup::is_indexed;
+use super::lookup::list_indexed_sequences;
 use super::recovery::skip_unreadable_row;
 use super::tips::{get_current_hour, read_last_sequence};
 use super::{Inbox, StoredTip};
@@ -148,13 +151,21 @@ impl Inbox {
         })
     }
 
-    fn may_be_printed_elsewhere(&self, sequence: u64) -> Result<bool, NewsroomError> {
+    /// Returns the tips in `range` that cannot have been printed under another sequence or by another inbox.
+    fn list_unmarked_tips(
+        &self,
+        range: RangeInclusive<u64>,
+    ) -> Result<BTreeSet<u64>, NewsroomError> {
         self.run(|connection| {
             let snapshot = connection.transaction()?;
-            let has_mark = self.has_digest(&snapshot, hash_repeat_mark(sequence));
-            Ok(skip_unreadable_row(has_mark)?.unwrap_or(true)
-                || sequence <= read_repeat_end(&snapshot)?
-                || !is_indexed(&snapshot, sequence)?)
+            let (repeat_end, mut unmarked) = (read_repeat_end(&snapshot)?, BTreeSet::new());
+            for sequence in list_indexed_sequences(&snapshot, range)?.unwrap_or_default() {
+                let has_mark = self.has_digest(&snapshot, hash_repeat_mark(sequence));
+                if sequence > repeat_end && skip_unreadable_row(has_mark)? == Some(false) {
+                    unmarked.insert(sequence);
+                }
+            }
+            Ok(unmarked)
         })
     }
 
@@ -181,6 +192,7 @@ impl Inbox {
         self.print_abandoned_tips(&mut print, &sync_output)?;
         let mut cursor = self.run(|connection| PrintCursor::read_row(connection))?;
         let (mut has_started, mut has_sync_failed) = (false, false);
+        let mut unmarked_tips = BTreeSet::new();
         let result = self.visit_tips_after(cursor.sequence, |tip| {
             if !has_started || tip.sequence > cursor.unsynced_end {
                 // All earlier tips are durable and recorded, so a crash repeats only this group.
@@ -192,9 +204,10 @@ impl Inbox {
                 let running = PrintCursor { may_repeat: true, repeat_end, ..cursor.clone() };
                 self.run_transaction(|transaction| running.write_row(transaction))?;
                 has_started = true;
+                unmarked_tips = self.list_unmarked_tips(tip.sequence..=cursor.unsynced_end)?;
             }
             let may_repeat = cursor.may_repeat || tip.sequence <= cursor.repeat_end;
-            print(tip, may_repeat || self.may_be_printed_elsewhere(tip.sequence)?)?;
+            print(tip, may_repeat || !unmarked_tips.contains(&tip.sequence))?;
             (cursor.sequence, cursor.may_repeat) = (tip.sequence, false);
             Ok(())
         });
@@ -243,7 +256,10 @@ impl Inbox {
             };
             if let Some(tip) = self.read_tips(&[sequence])?.pop().filter(is_abandoned) {
                 let may_repeat = !insert_digest(start_digest)?;
-                print(&tip, may_repeat || self.may_be_printed_elsewhere(sequence)?)?;
+                print(
+                    &tip,
+                    may_repeat || self.list_unmarked_tips(sequence..=sequence)?.is_empty(),
+                )?;
                 sync_output()?;
                 insert_digest(end_digest)?;
             }

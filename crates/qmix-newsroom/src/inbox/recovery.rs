@@ -9,7 +9,9 @@ use rusqlite::backup::Backup;
 use rusqlite::{Connection, ErrorCode, Row};
 
 use super::encryption::{blind_digest, decode_columns};
+use super::listing::END_SEQUENCE;
 use super::long_tips::list_incomplete_tips;
+use super::lookup::list_indexed_sequences;
 use super::missing_entries::{move_entries, request_entries};
 use super::print_cursor::{UNKNOWN_REPEAT_END, mark_repeats_through};
 use super::replies::mark_pending_replies_as_posting;
@@ -17,7 +19,7 @@ use super::reply_keys::restore_threads;
 use super::salvage::{Scan, copy_readable_rows};
 use super::schema::{migrate_database, read_format};
 use super::threads::UNKNOWN_KEY_ID;
-use super::tips::hash_tip;
+use super::tips::{CHUNK_TIP_COUNT, hash_tip};
 use super::{INCREMENTAL_VACUUM, Inbox, Notice, set_connection_options};
 use crate::NewsroomError;
 use crate::passphrase::Cipher;
@@ -60,6 +62,15 @@ impl Inbox {
 
     /// Fails if damage has removed or renumbered a tip whose sequence is above `after`.
     pub fn verify_tip_count(&self, after: u64) -> Result<(), NewsroomError> {
+        // The counts below read all tips, during which no new one could be stored.
+        let compare_chunk = |after| self.run(|connection| compare_with_index(connection, after));
+        let mut chunk_end = Ok(Some(after));
+        while let Ok(Some(after @ ..END_SEQUENCE)) = chunk_end {
+            chunk_end = compare_chunk(after);
+        }
+        if let Ok(Some(_)) = chunk_end {
+            return Ok(());
+        }
         match self.run(|connection| count_lost_tips(connection, after))? {
             // The row still exists, and a backup gives it a valid sequence.
             0 if self.run(|connection| has_renumbered_tip(connection, after))? => {
@@ -72,6 +83,19 @@ impl Inbox {
             }
         }
     }
+}
+
+/// Returns the end of the next chunk of tips above `after` if the table and the index agree on it. The
+/// last chunk ends at [`END_SEQUENCE`].
+fn compare_with_index(connection: &mut Connection, after: u64) -> rusqlite::Result<Option<u64>> {
+    let snapshot = connection.transaction()?;
+    let sql = "SELECT sequence FROM tips NOT INDEXED WHERE sequence > ?1 LIMIT ?2";
+    let sequences: Vec<u64> = (snapshot.prepare_cached(sql)?)
+        .query_map((after, CHUNK_TIP_COUNT), |row| row.get(0))?
+        .collect::<Result<_, _>>()?;
+    let end = sequences.get(CHUNK_TIP_COUNT - 1).copied().unwrap_or(END_SEQUENCE);
+    let indexed = list_indexed_sequences(&snapshot, after + 1..=end)?;
+    Ok(indexed.is_some_and(|indexed| indexed.into_iter().eq(sequences)).then_some(end))
 }
 
 /// An index is on other pages than its table, so it still lists a row that the table has lost.

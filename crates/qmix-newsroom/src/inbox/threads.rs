@@ -217,12 +217,6 @@ fn list_thread_tips(connection: &Connection, thread_id: u64) -> rusqlite::Result
     Ok(tips.into_iter().map(|((_, first_sequence), sequence)| (first_sequence, sequence)).collect())
 }
 
-/// Cascades have no common order, so a follow-up can arrive before the tip `sequence`.
-pub(super) fn mark_thread_start(transaction: &Connection, sequence: u64) -> rusqlite::Result<()> {
-    let sql = "UPDATE tips SET starts_thread = 1 WHERE sequence = ?1";
-    transaction.prepare_cached(sql)?.execute([sequence]).map(drop)
-}
-
 /// Moves the replies of `thread_id` to `successor_id` and deletes it, if it has no tip. Both threads
 /// must have the same reply key.
 pub(super) fn merge_empty_thread(

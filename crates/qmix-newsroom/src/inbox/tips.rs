@@ -136,7 +136,7 @@ impl Inbox {
         if !self.admit_entry(transaction, digest)? {
             return Ok(false);
         }
-        let sequence = self.insert_row(transaction, tip.id, None, &tip.body)?;
+        let sequence = self.insert_row(transaction, tip.id, None, false, &tip.body)?;
         self.record_entry(transaction, sequence, digest).map(|()| true)
     }
 
@@ -146,11 +146,13 @@ impl Inbox {
         transaction: &Connection,
         tip_id: TipId,
         thread_id: Option<u64>,
+        starts_thread: bool,
         body: &[u8],
     ) -> rusqlite::Result<u64> {
         let (tip_id, body) = self.encode_columns(tip_id, body);
-        let sql = "INSERT INTO tips (tip_id, received_at, body, thread_id) VALUES (?1, ?2, ?3, ?4)";
-        let values = params![tip_id.0, get_current_hour(), body, thread_id];
+        let sql = "INSERT INTO tips (tip_id, received_at, body, thread_id, starts_thread)
+                   VALUES (?1, ?2, ?3, ?4, nullif(?5, 0))";
+        let values = params![tip_id.0, get_current_hour(), body, thread_id, starts_thread];
         Ok(transaction.prepare_cached(sql)?.insert(values)? as u64)
     }
 

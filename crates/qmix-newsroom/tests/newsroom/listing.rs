@@ -1,6 +1,6 @@
 //! The counts and lists of the inbox's page.
 
-use qmix_newsroom::{Inbox, ListWindow, TipFilter, TipList};
+use qmix_newsroom::{Inbox, ListWindow, NewsroomError, TipFilter, TipList};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -24,6 +24,9 @@ fn cached_counts_and_lists_equal_a_full_scan_after_changes_by_another_process() 
             let filter = TipFilter { text: String::new(), is_unread_only };
             let matches = other.find_tips(&filter).unwrap();
             assert_eq!(count, matches.len() as u64);
+            let sequences = Vec::from_iter((0..end).step_by(2).chain([u64::MAX]));
+            let listed = Vec::from_iter(matches.iter().copied().filter(|item| item % 2 == 0));
+            assert_eq!(inbox.find_listed_tips(&filter, &sequences).unwrap(), listed);
             let bounds =
                 [None, Some(0), Some(1024), Some(rng.random_range(0..end)), Some(u64::MAX)];
             for (before, shown_end) in bounds.into_iter().zip(bounds.into_iter().rev()) {
@@ -32,6 +35,28 @@ fn cached_counts_and_lists_equal_a_full_scan_after_changes_by_another_process() 
                 assert_eq!(inbox.list_matches(&filter, window).unwrap(), expected);
             }
         }
+    }
+}
+
+#[test]
+fn lost_row_is_found_at_each_end_of_a_chunk() {
+    for sequence in [1024, 1025, 2100] {
+        let Workspace { inbox, .. } = &Workspace::new();
+        store_tips(inbox, 2100, b"tip");
+        inbox.verify_tip_count(0).unwrap();
+        // The alias has the pages of `tips`, but not its indexes.
+        let sql = format!(
+            "PRAGMA writable_schema = ON;
+             INSERT INTO sqlite_schema SELECT type, 'alias', 'alias', rootpage,
+                 'CREATE TABLE alias (sequence INTEGER PRIMARY KEY)' FROM sqlite_schema WHERE name = 'tips';
+             PRAGMA writable_schema = RESET; DELETE FROM alias WHERE sequence = {sequence};
+             PRAGMA writable_schema = ON; DELETE FROM sqlite_schema WHERE name = 'alias'"
+        );
+        rusqlite::Connection::open(inbox.path()).unwrap().execute_batch(&sql).unwrap();
+        let result = inbox.verify_tip_count(sequence - 1);
+        assert!(matches!(result, Err(NewsroomError::LostTips { tip_count: 1, .. })), "{result:?}");
+        assert!(inbox.verify_tip_count(0).is_err());
+        inbox.verify_tip_count(sequence).unwrap();
     }
 }
 

@@ -3,7 +3,6 @@
 //! A deletion names each tip, never a search, and each reply that it may erase. The text of a
 //! sequence never changes. So whatever arrives or is written after the user has seen the effects stays.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use axum::extract::{Path, Query, State};
@@ -42,13 +41,13 @@ async fn get_effects(
     State(state): State<Arc<PageState>>,
     Query(SelectionQuery { selection_id }): Query<SelectionQuery>,
 ) -> ApiResult<Json<Value>> {
-    let mut sequences = state.selections.get_sequences(selection_id)?;
+    let sequences = state.selections.get_sequences(selection_id)?;
     let read_effects = move |inbox: Inbox| {
         let replies = inbox.list_dependent_replies(&sequences)?;
         let filter = TipFilter { is_unread_only: true, ..Default::default() };
-        let unread_sequences = HashSet::<_>::from_iter(inbox.find_tips(&filter)?);
-        sequences.retain(|sequence| unread_sequences.contains(sequence));
-        Ok((sequences, replies))
+        let mut unread_sequences = inbox.find_listed_tips(&filter, &sequences)?;
+        unread_sequences.reverse();
+        Ok((unread_sequences, replies))
     };
     let (unread_sequences, replies) = state.use_inbox(read_effects).await?;
     let reply_ids = replies.iter().map(|reply| reply.reply_id).collect();

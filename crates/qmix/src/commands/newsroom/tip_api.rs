@@ -91,24 +91,19 @@ impl Selection {
 
     /// Like [`Self::find_tips`], but ignores `before`.
     fn find_matches(&self, inbox: &Inbox) -> Result<Vec<u64>, NewsroomError> {
-        let mut matches = inbox.find_tips(&self.get_filter())?;
-        if let Some(SequenceList(sequences)) = &self.sequences {
-            retain_listed(&mut matches, sequences);
-        }
+        let mut listed = self.sequences.as_ref().map(|SequenceList(sequences)| sequences.clone());
         if self.is_conversation_only {
-            retain_listed(&mut matches, &inbox.list_conversation_tips()?);
+            let mut sequences = inbox.list_conversation_tips()?;
+            if let Some(listed) = listed {
+                sequences.retain(|sequence| listed.binary_search(sequence).is_ok());
+            }
+            listed = Some(sequences);
         }
-        Ok(matches)
+        match listed {
+            Some(sequences) => inbox.find_listed_tips(&self.get_filter(), &sequences),
+            None => inbox.find_tips(&self.get_filter()),
+        }
     }
-}
-
-/// Keeps those of the descending `matches` that are among the ascending `sequences`.
-fn retain_listed(matches: &mut Vec<u64>, sequences: &[u64]) {
-    let mut listed = sequences.iter().rev().peekable();
-    matches.retain(|sequence| {
-        while listed.next_if(|&item| item > sequence).is_some() {}
-        listed.peek() == Some(&sequence)
-    });
 }
 
 #[derive(Deserialize)]
