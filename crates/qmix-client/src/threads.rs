@@ -6,6 +6,18 @@ use tokio::sync::Semaphore;
 /// limit, hundreds of newsrooms in one process overflow it.
 static COMPUTATION_PERMITS: Semaphore = Semaphore::const_new(32);
 
+/// Up to this many bytes of entries take about a millisecond to verify or to open.
+const MAX_INLINE_BYTES: usize = 64 << 10;
+
+/// Like [`run_computation`], but runs `function` on the calling thread if its input of `byte_count`
+/// bytes is short. The pool's queue could take far longer. It must then not use the pool itself.
+pub async fn run_sized_computation<T: Send + 'static>(
+    byte_count: usize,
+    function: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    if byte_count <= MAX_INLINE_BYTES { function() } else { run_computation(function).await }
+}
+
 /// Runs `function` on Tokio's threads for blocking calls, and propagates its panic.
 pub async fn run_blocking<T: Send + 'static>(function: impl FnOnce() -> T + Send + 'static) -> T {
     match tokio::task::spawn_blocking(function).await {

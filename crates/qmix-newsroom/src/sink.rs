@@ -17,7 +17,7 @@ use super::signed_batches::raise_signed_batch;
 use super::spool::Spool;
 use super::spool_model::{DrainState, RESCAN_BYTES_PER_SECOND, SpoolModel};
 use super::{Inbox, NewsroomError, NewsroomKey, Notice};
-use qmix_client::threads::{run_blocking, run_computation};
+use qmix_client::threads::{run_blocking, run_sized_computation};
 
 /// Without new segments, a follower looks this often for a rescan that a reader of the inbox has started.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -236,7 +236,12 @@ impl Sink {
 
     async fn store_directly(self: Arc<Self>, segment: Segment) -> Result<(), NewsroomError> {
         let (sink, range) = (self.clone(), segment.range);
-        let tip_lists: Vec<_> = run_computation(move || {
+        // rayon uses its pool for more than one page.
+        let byte_count = match &segment.pages[..] {
+            [(_, entries)] => entries.len() * self.recipients.len(),
+            _ => usize::MAX,
+        };
+        let tip_lists: Vec<_> = run_sized_computation(byte_count, move || {
             sink.recipients.iter().map(|item| segment.open_tips(sink.network, &item.key)).collect()
         })
         .await;

@@ -10,6 +10,7 @@ use hyper::Response;
 use hyper::body::Incoming;
 use qmix_protocol::mailbox::{FeedQuery, MAX_REPLY_BYTES, PartId, PartShard};
 use qmix_protocol::{BatchNumber, MemberIndex};
+use tokio::task::unconstrained;
 use tokio_util::codec::LengthDelimitedCodec;
 use tokio_util::io::StreamReader;
 use tokio_util::task::AbortOnDropHandle;
@@ -20,7 +21,7 @@ use super::ExitGroup;
 pub(super) struct Feed {
     pub member: MemberIndex,
     /// The batch of the last shard that was read, or the one before the first requested batch.
-    pub last_batch: BatchNumber,
+    last_batch: BatchNumber,
     /// Has `None` for an invalid frame.
     shards: BoxStream<'static, Option<PartShard>>,
 }
@@ -38,6 +39,13 @@ impl Feed {
         });
         let last_batch = query.first_batch.previous().unwrap_or_default();
         Self { member, last_batch, shards: shards.flatten_stream().boxed() }
+    }
+
+    /// Returns whether a shard of `batch` has arrived, and discards the shards up to that one. A reader
+    /// that is behind finds each part in its first feeds, and does not read the others.
+    pub fn has_reached(&mut self, batch: BatchNumber) -> bool {
+        self.last_batch >= batch
+            || unconstrained(self.read_shard((batch, 0))).now_or_never().flatten().is_some()
     }
 
     /// Discards the shards of earlier parts. Returns `None` if the feed ends or omits part `id`.

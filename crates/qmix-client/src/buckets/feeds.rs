@@ -18,7 +18,7 @@ use super::feed::Feed;
 use super::fetcher::Fetcher;
 use super::latencies::MIN_HEDGE_DELAY;
 use super::progress::ByteCounts;
-use crate::threads::run_computation;
+use crate::threads::run_sized_computation;
 
 /// If a certified part is incomplete after this time, the reader follows every member.
 pub const FEED_TIMEOUT: Duration = MIN_HEDGE_DELAY;
@@ -26,6 +26,9 @@ pub const FEED_TIMEOUT: Duration = MIN_HEDGE_DELAY;
 /// three round trips of a new connection.
 pub const MIN_FEED_TIMEOUT_COUNT: u32 = 3;
 const MAX_TIMEOUT_COUNT: u32 = 8;
+/// A feed that still lacks a batch this long after the reader had it is replaced. A replacement can take a
+/// new connection, which a reader or a member that is short of processor time cannot afford often.
+pub const FEED_LAG_TIMEOUT: Duration = Duration::from_secs(10);
 /// A batch that takes longer from its first part to its last is slow, and so is one that is given up.
 const SLOW_BATCH_DURATION: Duration = Duration::from_millis(2500);
 /// After this many slow batches in a row, the reader requests pages, which take the fewest bytes.
@@ -175,9 +178,12 @@ impl FeedReader {
     fn finish_batch(&mut self, batch: BatchNumber, is_slow: bool) {
         let (due_batch, due_time) = self.lag_check;
         if Instant::now() >= due_time {
-            let feeds = self.feeds.iter().filter(|feed| feed.last_batch < due_batch);
-            self.close_feeds(feeds.map(|feed| feed.member).collect());
-            self.lag_check = (batch, Instant::now() + FEED_TIMEOUT);
+            let feeds = self.feeds.iter_mut();
+            let members =
+                feeds.filter_map(|feed| (!feed.has_reached(due_batch)).then_some(feed.member));
+            let members = members.collect();
+            self.close_feeds(members);
+            self.lag_check = (batch, Instant::now() + FEED_LAG_TIMEOUT);
         }
         self.slow_batch_count = if is_slow { self.slow_batch_count + 1 } else { 0 };
         if self.slow_batch_count >= MAX_SLOW_BATCH_COUNT {
@@ -215,10 +221,10 @@ impl FeedReader {
                     };
                     answered_members.insert(member);
                     let committee = group.committee.clone();
-                    let is_costly = decoder.is_next_shard_costly(&committee);
+                    let byte_count = decoder.count_decoded_bytes(&committee, &shard);
                     let insert_shard = move || (decoder.insert_shard(&committee, member, shard), decoder);
                     let pages;
-                    (pages, decoder) = if is_costly { run_computation(insert_shard).await } else { insert_shard() };
+                    (pages, decoder) = run_sized_computation(byte_count, insert_shard).await;
                     if decoder.is_certified() {
                         group.record_certified_batch(batch);
                     }

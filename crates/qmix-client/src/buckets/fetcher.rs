@@ -18,7 +18,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval};
 use super::ExitGroup;
 use super::progress::ByteCounts;
 use super::requests::{RETRY_INTERVAL, Request, Requests};
-use crate::threads::run_computation;
+use crate::threads::run_sized_computation;
 
 /// The timeout of one request, which is far above the hedge delay. It is multiplied by
 /// `backoff_factor`, for slow links.
@@ -254,8 +254,10 @@ impl Fetcher {
             let batch = BatchNumber(query.batch.0 + index as u64);
             page.verify(&committee, query.bucket, batch, query.page_index)
         };
+        // Each batch has a certificate, and rayon uses its pool for more than one page.
+        let byte_count = if let [page] = &pages[..] { page.entries.len() } else { usize::MAX };
         let verify_all = || pages.into_par_iter().enumerate().map(verify_page).collect();
-        let pages: Result<_, _> = run_computation(verify_all).await;
+        let pages: Result<_, _> = run_sized_computation(byte_count, verify_all).await;
         pages.inspect(|_| self.group.record_certified_batch(last_batch))
     }
 }

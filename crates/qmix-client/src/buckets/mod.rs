@@ -13,7 +13,7 @@ mod queries;
 mod reader;
 mod requests;
 
-pub use feeds::{FEED_TIMEOUT, MIN_FEED_TIMEOUT_COUNT};
+pub use feeds::{FEED_LAG_TIMEOUT, FEED_TIMEOUT, MIN_FEED_TIMEOUT_COUNT};
 pub use group::ExitGroup;
 pub use latencies::MIN_HEDGE_DELAY;
 pub use reader::{BucketChunk, BucketReader, PolledMembers};

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::StreamExt;
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use futures_util::stream::FuturesUnordered;
 use qmix_protocol::certificate::{BatchCertificate, BatchPosition};
 use qmix_protocol::mailbox::{Acknowledgement, CertificateQuery};
-use qmix_protocol::{BatchNumber, MemberIndex};
+use qmix_protocol::{BatchNumber, MemberIndex, MemberSet};
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::ExitGroup;
@@ -21,18 +22,40 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(20);
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
 /// Short enough to keep a connection open.
 const PROBE_INTERVAL: Duration = Duration::from_secs(10);
+/// Exceeds the time from the opening of a cascade to its first batch.
+const FULL_PROBE_DELAY: Duration = Duration::from_secs(30);
 
 impl ExitGroup {
-    /// Asks every member for its latest certificate, and repeats that at a slow interval while no
-    /// batch arrives. This keeps [`Self::is_reachable`] current. Never returns.
+    /// Asks members for their latest certificate, and repeats that at a slow interval while no batch
+    /// arrives. This keeps [`Self::is_reachable`] current. Never returns.
+    ///
+    /// It asks f+2 members, whose connections a reader uses anyway. It asks the others only if one of
+    /// those fails or the group stays idle, since all newsrooms start at once when a cascade opens.
     pub async fn watch_certificates(&self) {
+        let first_members = self.member_order.iter().take(self.committee.fault_count() + 2);
+        let first_members = MemberSet::from_iter(first_members.copied());
+        let failure = Notify::new();
         let probe_member = async |member| {
             loop {
-                let answer = self.query_latest_batch(member, BatchNumber(0), 0).await;
-                sleep(if answer.is_some() { PROBE_INTERVAL } else { RETRY_INTERVAL }).await;
-                if self.get_latest_batch().0 > 0 {
-                    self.wait_until_idle(PROBE_INTERVAL).await;
+                if !first_members.contains(member) {
+                    tokio::select! {
+                        () = failure.notified() => {}
+                        _ = join(sleep(FULL_PROBE_DELAY), self.wait_until_idle(FULL_PROBE_DELAY)) => {}
+                    }
                 }
+                // This ends with the first batch that follows an answer.
+                loop {
+                    let answer = self.query_latest_batch(member, BatchNumber(0), 0).await;
+                    if answer.is_none() {
+                        failure.notify_waiters();
+                    }
+                    let batch = self.get_latest_batch();
+                    sleep(if answer.is_some() { PROBE_INTERVAL } else { RETRY_INTERVAL }).await;
+                    if self.get_latest_batch() > batch {
+                        break;
+                    }
+                }
+                self.wait_until_idle(PROBE_INTERVAL).await;
             }
         };
         join_all(self.committee.members().iter().map(probe_member)).await;

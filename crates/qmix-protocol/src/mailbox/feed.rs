@@ -140,9 +140,10 @@ impl PartDecoder {
         self.faulty_members
     }
 
-    /// Returns whether [`Self::insert_shard`] may verify a certificate or decode, which take long.
-    pub fn is_next_shard_costly(&self, committee: &Committee) -> bool {
-        !self.is_certified() || self.shards.len() + 1 >= self.code.get_required_count(committee)
+    /// Returns the number of bytes that [`Self::insert_shard`] may decode when it gets `shard`.
+    pub fn count_decoded_bytes(&self, committee: &Committee, shard: &PartShard) -> usize {
+        let required_count = self.code.get_required_count(committee);
+        if self.shards.len() + 1 >= required_count { required_count * shard.shard.len() } else { 0 }
     }
 
     /// Returns every page of the part once k shards are right. Each `member` may be passed once.

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::{FutureExt, StreamExt};
-use qmix_client::buckets::{BucketReader, FEED_TIMEOUT};
+use qmix_client::buckets::{BucketReader, FEED_LAG_TIMEOUT, FEED_TIMEOUT};
 use qmix_crypto::BUCKET_ENTRY_BYTES;
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::{
@@ -123,11 +123,45 @@ async fn small_bucket_needs_no_timer_while_three_of_its_four_members_withhold_or
             expect_large_batch(&mut group, &mut reader, entry_count).await;
         }
         assert_eq!(count_feed_requests(&group), COPY_COUNT);
-        advance(FEED_TIMEOUT).await;
+        advance(FEED_LAG_TIMEOUT).await;
         expect_large_batch(&mut group, &mut reader, 1).await;
         let is_replaced = |member: &usize| !list_followed_members(&group).contains(member);
         wait_until("the three members are replaced", || members[..3].iter().all(is_replaced)).await;
         assert!(wait_for_feeds(&group, COPY_COUNT).await.contains(&members[3]));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn reader_that_is_behind_keeps_its_feeds() {
+    let mut group = start_group();
+    run_with_paused_clock(async {
+        let (client, bucket) = (group.connect_client(), BucketIndex(0));
+        // The buffer holds one page, so the reader waits for its consumer.
+        let buffer_bytes = 2 * SMALL_ENTRY_COUNT * BUCKET_ENTRY_BYTES;
+        let mut reader = BucketReader::start_for_mailbox(
+            client.clone(),
+            bucket,
+            1,
+            BatchNumber(1),
+            buffer_bytes,
+        );
+        let all_members = Vec::from_iter(ALL_MEMBERS);
+        let mut entries = add_batch(&mut group, SMALL_ENTRY_COUNT, true, &all_members);
+        let members = wait_for_feeds(&group, COPY_COUNT).await;
+        for _ in 0..5 {
+            let byte_counts = client.list_received_bytes();
+            entries.extend(add_batch(&mut group, SMALL_ENTRY_COUNT, true, &all_members));
+            let has_frame = |&member: &usize| {
+                let byte_count = client.list_received_bytes()[member] - byte_counts[member];
+                byte_count as usize > SMALL_ENTRY_COUNT * BUCKET_ENTRY_BYTES
+            };
+            wait_until("the frames arrive", || members.iter().all(has_frame)).await;
+        }
+        advance(FEED_LAG_TIMEOUT).await;
+        expect_entries(&group, &mut reader, &entries).await;
+        spawn_blocking(|| std::thread::sleep(FEED_TIMEOUT / 10)).await.unwrap();
+        assert_eq!(count_feed_requests(&group), COPY_COUNT);
     })
     .await;
 }
