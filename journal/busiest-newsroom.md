@@ -57,4 +57,34 @@ RAYON_NUM_THREADS=4 strace -f --seccomp-bpf -o /dev/null -e trace=fsync,fdatasyn
 | From a batch of 10,500 tips to the inbox | 1.1 to 1.6 s | |
 | Writes per received byte, if all or 40% of the bucket is the newsroom's | **10.5, 5.0** | 3 |
 
-The 10 million earlier tips are 3 bytes long, and the file is in the page cache. A list with a search text, or of answered threads, still reads all tips.
+The 10 million earlier tips are 3 bytes long, and the file is in the page cache. A list with a search text still reads all tips.
+
+## Tips with reply keys
+
+Such a tip has two hashes and a thread, so it changes three random pages instead of one. The measurements above had none. Now a tip's row is written once,
+the check for a requested entry is a query instead of a deletion, and a group of printed tips shares one snapshot for its marks. Without added delay,
+one run each on the shared machine, `fetch` rose from 10,800 to 13,200 tips/s without reply keys, and from 7,100 to **7,800** with them. These changes went in together.
+With reply keys, storing takes three quarters of the time, and most of that is the wait for syncs of the rewritten index pages.
+
+## Other commands and requests
+
+```sh
+cargo test -p qmix --test operators time_newsroom -- --ignored --nocapture
+```
+
+It runs the program against real relays, with tips of 2,000 bytes. Each figure is one run in the test profile, at load averages of 40 to 180.
+
+| Seconds | 500 tips | 500,000 tips, before | After |
+|---|---|---|---|
+| `fetch` without new tips, `thread`, `reply`, `dismiss`, the start of `serve` | 0.02 to 0.2 | 0.02 to 0.15 | 0.03 to 0.4 |
+| `fetch` that prints all | 0.1 | 23 | 20 |
+| `list`, `export`, `backup`, `restore` | 0.02 to 0.1 | 15, 22, 10, 4 | 15, 19, 16, 6 |
+| The effects of deleting two tips: just after the start; later | 0.003 | **2.1**; 0.12 | 0.03; 0.001 |
+| The list of conversations; the export of two tips | 0.001 | 0.08; 0.06 | 0.001; 0.001 |
+| Status, a list of 50, a thread | under 0.02 | under 0.05 | under 0.07 |
+| The first search for a text; a later one | 0.03 | 5.8; 0.18 | 9.9; 0.16 |
+| Selecting all tips, if no other request has read them yet; later | 0.01 | 0.12 later | **3.4**; 0.13 |
+
+The worst gap was that every selection read all tips, also for the question before a deletion. It now reads the selected ones. And the check for lost rows,
+at each start of `serve` and after each `fetch`, read all tips while it held the connection that stores new ones. It now compares the table with its index in
+chunks, from the first unprinted tip on, and counts all rows only after a difference.

@@ -96,6 +96,34 @@ cascades about nine in ten newsrooms take copies, and with 7 at the peak almost 
 python3 tests/delayed_links.py cargo test --offline -p qmix-relay --lib time_downloads_of -- --ignored --nocapture --test-threads 1
 ```
 
+The method is the one above, in the test profile, with all readers in one process. The machine was shared, at load averages of 30 to 70,
+so its threads waited for a core for up to three times as long as they ran. Each figure is one run. The old code is in e9d1334e.
+
+| Seconds from the publication: median reader; last reader of the worst batch | Pages | Long polls, 5 of 7 | Feeds |
+|---|---|---|---|
+| No faults | 0.3 to 0.5; 1.2 | 0.5 to 0.6; 1.0 | 0.3 to 0.5; 1.2 |
+| Two members withhold | 0.4 to 0.7; 2.8 | 0.8 to 0.9; 1.5 | 0.6 to 0.7; 1.2 |
+| And the uplinks are busy (15% for downloads; 20% for feeds) | 0.5 to 0.7; 1.5 | 1.0 to 1.5; 3.1 | 0.4 to 0.8; 1.5 |
+| Two corrupt their replies, and an honest one lags by 12 s | 0.3 to 0.4; 12.1 | 0.4 to 7.3; 13.0 | 0.9 to 1.5; 2.3, at a load average above 240 |
+| MB from an honest member in 15 batches, two withholding | 132 | 146 | 193 |
+| Processor seconds of the members; of the readers | 15.7; 10.7 | 30.6; 17.6 | 22.3; 10.2 |
+
+An earlier run of feeds with corrupt members, beside three test suites, took up to 9.0 s, and 3.8 s before its faults began.
+The benchmark has two readers per bucket instead of eight, and leaves the coding loop unoptimized, so nearly half of the members' time with feeds is
+encoding. Pages still wait for the probe if a reader's three members are two cheaters and one that lags. That is one reader in 35, on a quiet day.
+
+### Between machines, with starved readers
+
+One run had 12 cascades and 4,000 newsrooms, of which 73 shared each machine of two cores with sources. Those machines were saturated, and their
+hosts took up to 63%. The leg took 0.6 s at the median, **8.5 s at 90% and 50 s for the last tip**. The code then made a starved reader do more work:
+
+- A reader that is behind finds each part in its first feed, and reads no other. It took those for lagging after 1.25 s, and replaced them, each with a new
+  TLS connection whose feed could already be too old. It now reads what has arrived before it judges, and waits 10 s.
+- Each batch passed through the thread pool twice, behind the sources' work, also for two entries. Parts of up to 64 KiB are now verified in the reader's task.
+- When a cascade opened, every newsroom connected to all seven members for a probe. It now asks four, unless one is late.
+
+These three were found by reading, and their gain is not measured.
+
 ## The simulator
 
 For large batches it counts 1 delay from the fourth honest member, and the time to send 2 copies. It omits TCP, the inbox, and the downloads'

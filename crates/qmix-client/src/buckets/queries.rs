@@ -22,6 +22,8 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(20);
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
 /// Short enough to keep a connection open.
 const PROBE_INTERVAL: Duration = Duration::from_secs(10);
+/// Exceeds the three round trips of 600 ms that a new connection takes.
+const LATE_PROBE_DURATION: Duration = Duration::from_millis(2500);
 /// Exceeds the time from the opening of a cascade to its first batch.
 const FULL_PROBE_DELAY: Duration = Duration::from_secs(30);
 
@@ -30,7 +32,7 @@ impl ExitGroup {
     /// arrives. This keeps [`Self::is_reachable`] current. Never returns.
     ///
     /// It asks f+2 members, whose connections a reader uses anyway. It asks the others only if one of
-    /// those fails or the group stays idle, since all newsrooms start at once when a cascade opens.
+    /// those fails or is late, or the group stays idle, since all newsrooms start at once when a cascade opens.
     pub async fn watch_certificates(&self) {
         let first_members = self.member_order.iter().take(self.committee.fault_count() + 2);
         let first_members = MemberSet::from_iter(first_members.copied());
@@ -45,10 +47,16 @@ impl ExitGroup {
                 }
                 // This ends with the first batch that follows an answer.
                 loop {
-                    let answer = self.query_latest_batch(member, BatchNumber(0), 0).await;
-                    if answer.is_none() {
+                    let query = self.query_latest_batch(member, BatchNumber(0), 0);
+                    let mut query = std::pin::pin!(query);
+                    let early_answer = timeout(LATE_PROBE_DURATION, &mut query).await;
+                    if !matches!(early_answer, Ok(Some(_))) {
                         failure.notify_waiters();
                     }
+                    let answer = match early_answer {
+                        Ok(answer) => answer,
+                        Err(_) => query.await,
+                    };
                     let batch = self.get_latest_batch();
                     sleep(if answer.is_some() { PROBE_INTERVAL } else { RETRY_INTERVAL }).await;
                     if self.get_latest_batch() > batch {
