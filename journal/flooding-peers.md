@@ -48,7 +48,7 @@ With direct joins, the same runs take 19.2 and 26.3 s, and 19.3 and 26.6 s witho
 **Change 3 has a cost.** A former flooder has no burst left, and sends at its smaller share when the group suddenly needs it. In `worst-moving-flood.toml` at three scales, the slowest tip took
 27.4, 19.7 and 20.4 s from its receipt with the change, and 23.3, 21.1 and 19.8 s without it. The condition on heartbeats was added for that, and a later build with it took 24.8, 21.1 and 18.0 s. It does not help if the next faulty members keep sending them.
 
-None of the three changes has an alternating measurement on real relays.
+None of the three changes has an alternating measurement on real relays. [link-waits.md](link-waits.md) measures change 3 on production links, and shortens its burst.
 
 The lab's flooder needed no change for these rules. It requests every object 100 times a second and sends junk at its link's rate, so it takes whatever these rules allow.
 
