@@ -29,8 +29,8 @@ and 0.5 s in the slowest batch. Throwaway builds read the variants from the envi
 | The same on 2,400 Mbit/s, at a scale of 10 | 3.03 | 0.54 |
 
 A batch is 40 MB, and a last holder sends 6.8 copies of it, which takes 2.3 s of its uplink. The mean over all members and the whole run hides that. I had expected a limit
-of one path. On the worst links, loss and the short queue raise the layers from 4.5 to 5.0 s, and 99% of the headers are under 60 ms late. So parity covers random loss, also
-that of tails and control messages. The "link delay" of over 10 s in the runs between machines is about 35 hops, and includes no retransmission.
+of one path. On the worst links, loss and the short queue raise the layers from 4.5 to 5.0 s, and 90% of the headers are under 25 ms late. In three of four
+other runs the slowest 1% lost a round trip, probably to overflows, since those runs' handoffs were slower too. The "link delay" of over 10 s in the runs between machines is about 35 hops, and includes no retransmission.
 
 ## With a flood, the flooders' burst decides
 
