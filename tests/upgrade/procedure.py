@@ -1,13 +1,14 @@
-"""The two procedures of docs/upgrading.md, under load."""
+"""The procedures of docs/upgrading.md, under load."""
 
+import json
 import logging
 import random
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
-from .clients import Clients
-from .network import MAILBOXES, Network
+from .clients import Clients, format_source_command
+from .network import CONFIG, MAILBOXES, PROGRAM, Network
 
 logger = logging.getLogger(__name__)
 
@@ -65,6 +66,33 @@ def upgrade_without_outage(clients: Clients, program: Path) -> None:
     activate_cascade(network, 0)
     logger.info("moving all tips to cascade 0")
     network.drain_cascade(1)
+
+
+def upgrade_to_reserves(clients: Clients, program: Path) -> None:
+    """The old program must be of release 0.4, whose sources use only the active cascade."""
+    network, old_program = clients.network, clients.programs["late"]
+    upgrade_without_outage(clients, program)
+    network.add_cascades("cascade add", program, 1)
+    network.publish_changes("cascade reserve 1 2")
+    wait_for_open_set(clients, [0, 1])
+    logger.info("replacing the open reserve cascade")
+    network.drain_cascade(1)
+    wait_for_open_set(clients, [0, 2])
+    network.copy_config("old-source")
+    line = format_source_command("old-source", "send --to late")
+    for body in (f"tip {index} of an old source" for index in range(5)):
+        network.get_output(old_program, line, body)
+        clients.saved_tips["late"].append(body)
+
+
+def wait_for_open_set(clients: Clients, expected_ids: list[int]) -> None:
+    def has_open_set() -> bool:
+        result = clients.network.run_command(PROGRAM, f"status --json {CONFIG}")
+        open_set = json.loads(result.stdout)["open_set"]
+        return open_set is not None and open_set["cascades"] == expected_ids
+
+    clients.wait_for_condition(f"cascades {expected_ids} are open", has_open_set)
+    clients.wait_for_runs()
 
 
 def upgrade_in_place(clients: Clients, program: Path) -> None:
