@@ -28,3 +28,15 @@ groups.
 - Every start asks each listed cascade once, so each run of `fetch` does. Skipping that needs a proof that a cascade has no new batch.
 - If an honest relay's set omits an opening, the tips arrive with the next check, up to 36 minutes later with 48 cascades.
 - The tests use a mock exit group and a paused clock. The simulator has no newsroom client, so no mutation covers this.
+
+## With 48 open cascades
+
+Counting the requests for the stand-in showed three costs. The figures are arithmetic, for 4,000 newsrooms.
+
+| Cost | Change |
+|---|---|
+| Long polls at every open cascade brought each newsroom 144 certificates for each change of the set. They differ in their votes, so it verified most. | Only the two coordinators get long polls. The others together get three queries in 5 s, which covers the loss of both. |
+| The check for outages took 12,800 connections a second, and 38,000 with two dead members in each group. | Of the reserve cascades, only coordinators are checked. They replace any other that fails. |
+| All newsrooms connected to an opened cascade at once. | Each waits for up to 6 s. |
+
+A newsroom also kept the set of a removed cascade, and then ignored the relays' new sets, which start again at sequence 0. It now drops that set.

@@ -64,3 +64,24 @@ cover every 3.5 s. Such batches now have a rate limit.
 
 Four mutations of the rules each failed 3 to 12 of the simulated scenarios: one member's load counts, a minority of the groups acts, a cascade
 accepts before it is advertised, and f members establish contact.
+
+Between 21 machines, the whole `surge.toml` then passed, so the busy machine was the cause. `stand-in.md` has the larger runs.
+
+## New pages
+
+The model let a new page start with the current interval. A real one sent to each active cascade in its first two or three slots. Two million pages that open in two minutes would
+thus have sent over 60,000 packets/s to two cascades. A new page now has one packet at a time, for a random cascade, until it knows the set. If that fails, it waits for 5, 20, 80
+and then 120 s, because an overloaded gateway does not state the interval. The cost is that a page misses the batches of its first seconds.
+
+## Traffic
+
+The kernel counted each relay's IP bytes, in a network of three cascades without tips, at an MTU of 1,500. These are means over a group of the closed cascade.
+
+| | Entry | Middle | Exit |
+|---|---|---|---|
+| Between epochs, kbit/s | 150 | 73 | 67 |
+| The two batches that end an epoch, MB | 27 | 27 | 20 |
+| In all, with epochs of 30 minutes, kbit/s | 270 | 190 | 160 |
+
+The counter sees one header for several coalesced datagrams, so it is up to 7% low. An open cascade sends such a batch every 3.5 s, which is about 30 Mbit/s for the mean relay, or 10 TB in 30 days.
+With 2 of 24 cascades open, the mean is 0.9 TB. The busiest relay of `docs/performance.md`, at 48 Mbit/s, would give 1.4 TB.

@@ -3,6 +3,7 @@
 use blst::{BLST_ERROR, min_sig};
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::load_generator::get_shortcuts;
 use crate::{CryptoError, Digest, PublicIdentity};
 
 pub(crate) const SIGNATURE_CIPHERSUITE: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -58,6 +59,11 @@ pub fn aggregate_bls(signatures: &[BlsSignature]) -> Option<BlsSignature> {
 /// Returns whether `signature` is the aggregate of one signature on `digest` from each of `keys`.
 /// An empty `keys` never verifies. Runs on the calling thread.
 pub fn verify_bls(keys: &[&BlsVerifyingKey], digest: &Digest, signature: &BlsSignature) -> bool {
+    if let Some(is_valid) =
+        get_shortcuts().and_then(|item| item.verify_bls(keys, digest, signature))
+    {
+        return is_valid;
+    }
     let points: Vec<_> = keys.iter().map(|key| &key.0).collect();
     min_sig::AggregatePublicKey::aggregate(&points, false).is_ok_and(|aggregate| {
         BlsVerifyingKey(aggregate.to_public_key()).verify(

@@ -162,6 +162,10 @@ impl IdentitySecret {
         Signature(self.0.ed25519.sign(&digest.0))
     }
 
+    pub(crate) fn get_bls_secret(&self) -> &min_sig::SecretKey {
+        &self.0.bls
+    }
+
     pub fn sign_bls(&self, digest: &Digest) -> BlsSignature {
         BlsSignature(self.0.bls.sign(&digest.0, SIGNATURE_CIPHERSUITE, &[]).compress())
     }

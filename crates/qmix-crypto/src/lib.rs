@@ -15,6 +15,7 @@ mod identity;
 mod key_exchange;
 mod layer_key;
 mod layout;
+pub mod load_generator;
 mod mailbox;
 mod merkle;
 mod one_time;

@@ -43,6 +43,16 @@ fn open_pages_follow_their_points_and_spread_over_the_machines() {
 }
 
 #[test]
+fn only_later_mailboxes_of_one_bucket_share_a_download() {
+    let scenario = parse_scenario(
+        "traffic = { rate = [[0, 1]], share_bucket_downloads = true, unshared_mailboxes = 3 }",
+    );
+    let clients = Placement::place_locally(&scenario, Some(9000), 3).unwrap().clients;
+    let indexes = [0, 2, 3, 7, 8, 15, 16].map(|mailbox| clients.get_follower_index(mailbox));
+    assert_eq!(indexes, [0, 2, 3, 3, 4, 4, 5]);
+}
+
+#[test]
 fn last_link_entry_of_a_member_applies() {
     let links = [format_link("'all'", "[0, 1]", 200), format_link("1", "[0]", 50)].concat();
     let Scenario { network, topology, .. } =

@@ -22,6 +22,7 @@ pub use peel::{peel_layers, peel_packet, start_peeler};
 pub use posted::{convert_packets, hash_element, hash_posted_element, verify_packets};
 pub use selector::SelectorRanges;
 pub use size::PacketSize;
+pub(crate) use wrap::PacketSecrets;
 pub use wrap::{sign_packet, wrap_packets};
 
 use crate::BUCKET_ENTRY_BYTES;

@@ -7,7 +7,8 @@ use zeroize::Zeroizing;
 use super::PacketSize;
 use super::cipher::wrap_body;
 use super::posted::compute_signed_digest;
-use crate::key_exchange::SenderChain;
+use crate::key_exchange::{BodyKey, SenderChain};
+use crate::load_generator::get_shortcuts;
 use crate::primitives::Ed25519Key;
 use crate::secret::run_and_erase_stack;
 use crate::x25519::{BLOCK_POINT_COUNT, Scalar, generate_scalar, read_point};
@@ -30,29 +31,51 @@ pub fn wrap_packets(
 ) -> Vec<Vec<u8>> {
     let LayerContext { network, cascade, epoch, .. } = envelopes[0].context;
     let context = SealContext { network, cascade, epoch };
-    let chain = SenderChain::get_cached(envelopes);
+    let mut wrap_block = |bodies: &[Vec<u8>]| {
+        let mut derive = |chain: &SenderChain, count| derive_secrets(rng, chain, count);
+        let secrets = match get_shortcuts() {
+            Some(shortcuts) => shortcuts.take_secrets(envelopes, bodies.len(), derive),
+            None => derive(&SenderChain::get_cached(envelopes), bodies.len()),
+        };
+        let packets = secrets.iter().zip(bodies);
+        Vec::from_iter(packets.map(|(secrets, body)| wrap_packet(&context, secrets, body)))
+    };
     (bodies.chunks(BLOCK_POINT_COUNT))
-        .flat_map(|block| run_and_erase_stack(|| wrap_block(rng, &context, &chain, block)))
+        .flat_map(|block| run_and_erase_stack(|| wrap_block(block)))
         .collect()
 }
 
-fn wrap_block(
+/// What wraps one packet. It does not depend on the body.
+pub(crate) struct PacketSecrets {
+    private_key: Zeroizing<[u8; 32]>,
+    /// Indexed by layer.
+    body_keys: Zeroizing<Vec<BodyKey>>,
+}
+
+fn derive_secrets(
     rng: &mut impl CryptoRng,
-    context: &SealContext,
     chain: &SenderChain,
-    bodies: &[Vec<u8>],
-) -> Vec<Vec<u8>> {
-    let private_keys = Zeroizing::new(Vec::from_iter(bodies.iter().map(|_| generate_scalar(rng))));
+    count: usize,
+) -> Vec<PacketSecrets> {
+    let private_keys = Zeroizing::new(Vec::from_iter((0..count).map(|_| generate_scalar(rng))));
     let scalars = Zeroizing::new(Vec::from_iter(private_keys.iter().map(expand_private_key)));
     let keys = chain.derive_keys(&scalars);
-    let wrap_packet = |(index, body): (usize, &Vec<u8>)| {
-        let size = PacketSize::from_body_length(body.len());
-        assert!(size.is_some(), "the length of body {index} is wrong");
-        let mut body = body.clone();
-        keys.body_keys.iter().rev().for_each(|layer_keys| wrap_body(&layer_keys[index], &mut body));
-        build_posted_packet(&private_keys[index], context, &body)
+    let collect_secrets = |index: usize| PacketSecrets {
+        private_key: private_keys[index].into(),
+        body_keys: Vec::from_iter(keys.body_keys.iter().map(|layer_keys| layer_keys[index])).into(),
     };
-    bodies.iter().enumerate().map(wrap_packet).collect()
+    (0..count).map(collect_secrets).collect()
+}
+
+fn wrap_packet(context: &SealContext, secrets: &PacketSecrets, body: &[u8]) -> Vec<u8> {
+    let length = body.len();
+    assert!(
+        PacketSize::from_body_length(length).is_some(),
+        "the length {length} of a body is wrong"
+    );
+    let mut body = body.to_vec();
+    secrets.body_keys.iter().rev().for_each(|key| wrap_body(key, &mut body));
+    build_posted_packet(&secrets.private_key, context, &body)
 }
 
 /// Returns a posted packet with a new key and `body` as it is. The entry group accepts it if `body`

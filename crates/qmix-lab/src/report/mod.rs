@@ -445,11 +445,18 @@ impl fmt::Display for Report {
                 formatter,
                 "clients: {}, {:.2} connections per tip, {} newsrooms share connections; admission \
                  rate {}/s",
-                if self.measurements.light_clients { "LIGHTER than real ones" } else { "real" },
+                if self.measurements.light_clients {
+                    "LIGHTER than real ones"
+                } else {
+                    "real traffic, cheaper cryptography"
+                },
                 self.connections_per_tip,
                 downloads.sharing_newsroom_count,
                 self.measurements.admission_rate
             )?;
+        }
+        if self.measurements.share_bucket_downloads {
+            writeln!(formatter, "newsrooms SHARED DOWNLOADS, so the exits had fewer connections")?;
         }
         if downloads.max_newsroom_bytes > 0 {
             writeln!(

@@ -8,6 +8,7 @@ use anyhow::{Result, bail, ensure};
 use qmix::devnet::process::raise_open_file_limit;
 use qmix_client::config::ClientConfig;
 use qmix_relay::process::wait_for_shutdown;
+use rustix::process::{Resource, getrlimit};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Notify;
 
@@ -44,6 +45,10 @@ pub struct Agent {
 
 pub fn get_core_count() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+pub fn get_file_limit() -> usize {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize
 }
 
 fn build_runtime(name: &str, thread_count: usize) -> Result<Runtime> {

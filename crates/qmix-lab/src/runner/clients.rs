@@ -7,13 +7,13 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use qmix_client::config::ClientConfig;
 use qmix_client::source::Source;
+use qmix_crypto::load_generator::dangerously_enable_shortcuts;
 use qmix_newsroom::{ExitNetwork, Follower, Inbox};
 use rayon::prelude::*;
-use rustix::process::{Resource, getrlimit};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
-use super::agent::Agent;
+use super::agent::{Agent, get_file_limit};
 use super::load::Load;
 use super::outcomes::Outcomes;
 use super::record::{Record, TABLE_INTERVAL};
@@ -88,6 +88,10 @@ pub async fn run_clients(
     agent: &Arc<Agent>,
     wait_for_start: impl Future<Output = Result<()>>,
 ) -> Result<()> {
+    let spec = &agent.placement.spec;
+    let identities: Vec<_> =
+        spec.list_relays().into_par_iter().map(|relay| spec.derive_identity(relay)).collect();
+    dangerously_enable_shortcuts(&identities);
     let outcomes = Arc::new(Outcomes::new(agent.clone()));
     let expected_tips = list_expected_tips(&outcomes);
     // A deployed client has a mirror's URL, and polls less often than one with a path.
@@ -149,8 +153,7 @@ fn compute_separate_follower_count(scenario: &Scenario) -> usize {
     if scenario.traffic.light_clients {
         return SEPARATE_FOLLOWER_COUNT.min(MAX_SEPARATE_SUBSCRIPTION_COUNT / cascade_count);
     }
-    let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize;
-    file_limit / 2 / (cascade_count * usize::from(scenario.topology.group_size))
+    get_file_limit() / 2 / (cascade_count * usize::from(scenario.topology.group_size))
 }
 
 fn start_newsrooms(outcomes: &Arc<Outcomes>, network: &ExitNetwork) -> Result<Newsrooms> {
@@ -163,8 +166,9 @@ fn start_newsrooms(outcomes: &Arc<Outcomes>, network: &ExitNetwork) -> Result<Ne
     let inboxes: Vec<_> = local_mailboxes.par_iter().map(open_inbox).collect::<Result<_>>()?;
     let separate_count = compute_separate_follower_count(scenario);
     let (mut tasks, mut networks) = (JoinSet::new(), vec![(network.clone(), 0)]);
+    let get_follower = |(mailbox, _): &(u32, Inbox)| placement.clients.get_follower_index(*mailbox);
     for (index, shared_inboxes) in
-        inboxes.chunks(placement.clients.mailboxes_per_follower as usize).enumerate()
+        inboxes.chunk_by(|a, b| get_follower(a) == get_follower(b)).enumerate()
     {
         let (offline, online): (Vec<_>, Vec<_>) = (shared_inboxes.iter().cloned())
             .partition(|(mailbox, _)| scenario.traffic.is_mailbox_offline(*mailbox));

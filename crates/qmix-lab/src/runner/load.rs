@@ -15,6 +15,7 @@ use rand::Rng;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
+use super::agent::{Agent, get_file_limit};
 use super::outcomes::Outcomes;
 use super::outsiders::run_outsiders;
 use super::pages::run_pages;
@@ -25,6 +26,16 @@ use crate::workload::PlannedTip;
 
 /// Invalid packets that are due within this time share a cascade and a defect.
 const INVALID_WINDOW_MS: u32 = 20;
+
+/// Newsrooms may take one half of the limit on open files, and tips the other.
+const FILES_PER_TIP: usize = 2;
+const MAX_LAG_SECONDS: f64 = 1.0;
+
+/// Returns whether work that was due at `due_seconds` has waited so long for this process that more
+/// would only make the running requests time out. On one machine the relays may be the cause, so it is never.
+pub(super) fn is_saturated(agent: &Agent, due_seconds: f64) -> bool {
+    !agent.placement.is_local && agent.clock.get_seconds() - due_seconds > MAX_LAG_SECONDS
+}
 
 pub struct Load {
     pub outcomes: Arc<Outcomes>,
@@ -89,6 +100,10 @@ impl Load {
     async fn send_tips(self: Arc<Self>) {
         let Outcomes { agent, workload, .. } = &*self.outcomes;
         let mut tasks = JoinSet::new();
+        let max_task_count = match agent.placement.is_local {
+            true => usize::MAX,
+            false => get_file_limit() / 2 / FILES_PER_TIP,
+        };
         let (mut due_invalid_count, mut next_invalid_ms) = (0, 0);
         for index in 0..workload.tip_count() {
             let tip = workload.get_tip(index);
@@ -104,7 +119,11 @@ impl Load {
                 );
             }
             agent.progress.add_counts(Counts { offered: 1, ..Counts::default() });
-            tasks.spawn(self.clone().send_tip(tip));
+            if is_saturated(agent, f64::from(tip.time_ms) / 1e3) || tasks.len() >= max_task_count {
+                self.outcomes.record_skipped_tip(&tip);
+            } else {
+                tasks.spawn(self.clone().send_tip(tip));
+            }
             while let Some(result) = tasks.try_join_next() {
                 self.check_task(result);
             }

@@ -79,8 +79,8 @@ pub struct ClientAssignment {
     /// `None` starts a tip in its newsroom's process, which then knows whether to wait for it.
     source_machines: Option<Vec<usize>>,
     newsroom_machines: Vec<usize>,
-    /// The number of consecutive mailboxes whose newsrooms share one download.
-    pub mailboxes_per_follower: u32,
+    /// The newsrooms of later mailboxes share one download for each bucket.
+    unshared_mailbox_count: u32,
 }
 
 impl Placement {
@@ -228,10 +228,9 @@ impl Placement {
             clients: ClientAssignment {
                 source_machines: None,
                 newsroom_machines: client_machines.clone(),
-                mailboxes_per_follower: if traffic.share_bucket_downloads {
-                    MAILBOXES_PER_BUCKET
-                } else {
-                    1
+                unshared_mailbox_count: match traffic.share_bucket_downloads {
+                    true => traffic.unshared_mailboxes,
+                    false => traffic.mailboxes,
                 },
             },
             sites: vec!["local".into(); machine_count],
@@ -264,8 +263,17 @@ impl ClientAssignment {
         index.map_or(0, |index| total_count.saturating_sub(index).div_ceil(machines.len()))
     }
 
+    /// Returns the index of the download that serves `mailbox`. It never decreases with `mailbox`.
+    pub fn get_follower_index(&self, mailbox: u32) -> u32 {
+        let count = self.unshared_mailbox_count;
+        match mailbox < count {
+            true => mailbox,
+            false => count + mailbox / MAILBOXES_PER_BUCKET - count / MAILBOXES_PER_BUCKET,
+        }
+    }
+
     pub fn get_newsroom_machine(&self, mailbox: u32) -> usize {
-        let number = (mailbox / self.mailboxes_per_follower) as usize;
+        let number = self.get_follower_index(mailbox) as usize;
         self.newsroom_machines[number % self.newsroom_machines.len()]
     }
 }

@@ -1,6 +1,7 @@
 //! Collects the outcome of each tip at one machine and records them in tables.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
@@ -23,6 +24,16 @@ enum TableKind {
     Refusals(String),
     Pending(String),
     Deliveries,
+}
+
+/// Replaces each number and address by "N", so that one cause has one text.
+fn mask_numbers(text: &str) -> String {
+    let mask_word = |word: &str| {
+        let value = word.trim_end_matches([':', ',', ')']);
+        let is_number = value.parse::<u64>().is_ok() || value.parse::<SocketAddr>().is_ok();
+        if is_number { word.replacen(value, "N", 1) } else { word.into() }
+    };
+    Vec::from_iter(text.split(' ').map(mask_word)).join(" ")
 }
 
 pub struct Outcomes {
@@ -70,7 +81,7 @@ impl Outcomes {
                 self.push_row(TableKind::Receipts, row);
             }
             Err(error) => {
-                let reason = error.to_string();
+                let reason = mask_numbers(&error.to_string());
                 let (counts, kind) = match error {
                     SendError::Pending { .. } | SendError::Expired => {
                         (Counts { pending: 1, ..Counts::default() }, TableKind::Pending(reason))
@@ -82,6 +93,16 @@ impl Outcomes {
                 self.push_row(kind, row);
             }
         }
+    }
+
+    /// The tip counts as refused, so a saturated machine cannot make a run pass.
+    pub fn record_skipped_tip(&self, tip: &PlannedTip) {
+        self.agent.progress.add_counts(Counts { refused: 1, ..Counts::default() });
+        self.is_settled[tip.index as usize].store(true, Relaxed);
+        let kind = TableKind::Refusals(
+            "the load generator was saturated, and did not send the tip".into(),
+        );
+        self.push_row(kind, Self::build_row(tip, self.get_time_ms()));
     }
 
     /// Compares each tip that the inbox of `mailbox` yielded with the one that was sent. A table cannot
@@ -136,5 +157,16 @@ impl Outcomes {
     pub fn flush_tables(&self) {
         let tables = std::mem::take(&mut *self.tables.lock().expect("the lock is never poisoned"));
         tables.into_iter().for_each(|(kind, rows)| self.record_table(kind, rows));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn reason_loses_its_numbers_and_addresses() {
+        let text =
+            "cascade 11: fewer than 2f+1 (cannot connect to 10.0.0.7:7001: reset (os error 104))";
+        let expected = "cascade N: fewer than 2f+1 (cannot connect to N: reset (os error N))";
+        assert_eq!(super::mask_numbers(text), expected);
     }
 }

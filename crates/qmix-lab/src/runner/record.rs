@@ -30,7 +30,7 @@ pub const TABLE_INTERVAL: Duration = Duration::from_secs(30);
 /// The time between two [`Record::Usage`]s of a relay.
 pub const USAGE_INTERVAL_SECONDS: f64 = 10.0;
 pub const FILE_EXTENSION: &str = "history";
-const FORMAT_VERSION: u32 = 6;
+const FORMAT_VERSION: u32 = 7;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Header {

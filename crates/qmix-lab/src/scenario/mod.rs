@@ -140,6 +140,8 @@ pub struct Traffic {
     /// exit's egress by 8. It is off because real newsrooms cannot do so. Turn it on when the
     /// client machines cannot hold one connection per mailbox and cascade: see `journal/lab.md`.
     pub share_bucket_downloads: bool,
+    /// With `share_bucket_downloads`, this many of the busiest newsrooms keep downloads of their own.
+    pub unshared_mailboxes: u32,
     /// Sources trust one gateway's health answer, which takes one connection instead of f+1. Most
     /// newsrooms of a process share their connections, and none checks for outages. It is off because
     /// it understates the relays' load. Turn it on when the client machines are too small for real
@@ -163,6 +165,7 @@ impl Default for Traffic {
             timeout_seconds: 30.0,
             stamp_hash_count: 0,
             share_bucket_downloads: false,
+            unshared_mailboxes: 0,
             light_clients: false,
         }
     }

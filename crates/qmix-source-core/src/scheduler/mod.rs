@@ -106,7 +106,7 @@ impl<E: Clone> SchedulerCore<E> {
             actions: VecDeque::new(),
             has_new_tip: false,
             was_last_slot_retry: false,
-            first_contact: FirstContact::Due,
+            first_contact: FirstContact::INITIAL,
             was_interval_unknown: false,
             overload_end_time: None,
             congestion_end_time: None,
@@ -217,10 +217,7 @@ impl<E: Clone> SchedulerCore<E> {
     }
 
     fn finish_job(&mut self, now: Time, JobOutcome { mut job, error }: JobOutcome<E>) {
-        if self.first_contact == FirstContact::Running {
-            self.first_contact =
-                if error.is_none() { FirstContact::Finished } else { FirstContact::Due };
-        }
+        self.first_contact.handle_result(now, error.is_some());
         let queues = &mut self.queues;
         queues.running.retain(|tip| tip.id != job.id);
         // The user may have discarded the tip in a slot that built no packet.

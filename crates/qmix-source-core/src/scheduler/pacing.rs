@@ -11,7 +11,8 @@ use rand_distr::Exp1;
 
 use crate::SourceCore;
 
-const MAX_SLOT_INTERVAL: Duration = Duration::from_millis(Parameters::MAX_PAGE_INTERVAL_MS as u64);
+pub(super) const MAX_SLOT_INTERVAL: Duration =
+    Duration::from_millis(Parameters::MAX_PAGE_INTERVAL_MS as u64);
 /// The maximum relative deviation of a slot's delay from the interval. A constant delay would let
 /// gateways link a page's Tor circuits by their phase.
 const SLOT_JITTER: f64 = 0.1;

@@ -6,6 +6,7 @@ use qmix_protocol::{CascadeId, Time};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
+use super::pacing::MAX_SLOT_INTERVAL;
 use super::queues::MAX_CLAIMED_UNSETTLED_COUNT;
 use super::tracing_risk::{LONG_INTERVAL_COUNT, OVERLOAD_INTERVAL_COUNT, list_covered_cascades};
 use crate::{
@@ -20,9 +21,31 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(15);
 /// random cascade. A rush of new pages would otherwise send to each active cascade at the default interval.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum FirstContact {
-    Due,
-    Running,
+    /// The delay follows a failure of the packet.
+    Due {
+        time: Time,
+        retry_delay: Duration,
+    },
+    Running {
+        retry_delay: Duration,
+    },
     Finished,
+}
+
+impl FirstContact {
+    pub const INITIAL: Self =
+        Self::Due { time: Time(Duration::ZERO), retry_delay: Duration::from_secs(5) };
+    /// An overloaded gateway does not state the page interval, so a refused page must slow down by itself.
+    const BACKOFF_FACTOR: u32 = 4;
+
+    pub fn handle_result(&mut self, now: Time, has_failed: bool) {
+        let Self::Running { retry_delay } = *self else { return };
+        let next_delay = (retry_delay * Self::BACKOFF_FACTOR).min(MAX_SLOT_INTERVAL);
+        *self = match has_failed {
+            true => Self::Due { time: now + retry_delay, retry_delay: next_delay },
+            false => Self::Finished,
+        };
+    }
 }
 
 impl<E: Clone> SchedulerCore<E> {
@@ -105,7 +128,11 @@ impl<E: Clone> SchedulerCore<E> {
             && self.source.get_directory().has_reserve_cascade()
             && self.source.get_open_set().is_none();
         let covered_ids = match self.cover_mode {
-            _ if is_new && self.first_contact == FirstContact::Running => return,
+            _ if is_new
+                && !matches!(self.first_contact, FirstContact::Due { time, .. } if time <= now) =>
+            {
+                return;
+            }
             _ if is_new => Vec::new(),
             CoverMode::Directory => list_covered_cascades(&self.source),
             _ => Vec::new(),
@@ -118,8 +145,8 @@ impl<E: Clone> SchedulerCore<E> {
             self.congestion_end_time = Some(now + duration);
             return self.update_tracing_risk(now, false);
         }
-        if is_new {
-            self.first_contact = FirstContact::Running;
+        if is_new && let FirstContact::Due { retry_delay, .. } = self.first_contact {
+            self.first_contact = FirstContact::Running { retry_delay };
         }
         self.send_to_each_cascade(now, covered_ids);
     }

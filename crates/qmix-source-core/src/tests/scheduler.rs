@@ -207,6 +207,17 @@ fn new_page_sends_one_packet_to_a_random_cascade_before_it_follows_a_long_interv
 }
 
 #[test]
+fn new_page_that_is_refused_without_an_open_set_backs_off() {
+    let mut driver = Driver::with_reserves(0, 3, &[]);
+    driver.iter_groups_mut().for_each(|group| group.open_set = None);
+    let mut page = Page::open_with(driver, CoverMode::Directory);
+    page.run_for(100_000);
+    assert_eq!(page.packets.len(), 3, "{:?}", page.packets);
+    page.driver.set_open_set(&[0, 1, 2], None);
+    assert!(page.count_packets_for(300_000).iter().all(|&count| count > 10));
+}
+
+#[test]
 fn tip_waits_for_its_slot_unless_its_user_sends_it_at_once() {
     let mut page = Page::open_with(Driver::with_reserves(0, 3, &[0, 1]), CoverMode::Directory);
     page.driver.set_open_set(&[0, 1], Some(120_000));
