@@ -14,7 +14,7 @@ pub use crate::message::heartbeat::{
     CascadeHealth, GroupHealth, Heartbeat, OwnState, Probe, Resource,
 };
 pub use link_delays::LinkDelays;
-pub use resources::{MAX_PEELING_UTILIZATION, ResourceMonitor};
+pub use resources::{MAX_PEELING_UTILIZATION, ResourceMonitor, compute_min_capacity};
 
 use crate::committee::{Committee, select_honest_lower_bound};
 use crate::context::Context;

@@ -3,9 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use qmix_crypto::LayerLayout;
+
 use crate::blob::BlobId;
 use crate::config::MemberConfig;
 use crate::context::Context;
+use crate::directory::Parameters;
 use crate::directory::capacity::PacketWork;
 use crate::driver::{Action, Input, JobOutput};
 use crate::ids::{Peer, Time};
@@ -18,6 +21,8 @@ const FINDING_DURATION: Duration = Duration::from_secs(30);
 /// The part of its time for which a member may peel. It also verifies, codes and transfers packets,
 /// and a batch's layers run in sequence.
 pub const MAX_PEELING_UTILIZATION: f64 = 0.5;
+/// The traffic of f flooding peers makes a member's peeling take up to this factor longer.
+const FLOOD_SLOWDOWN_FACTOR: f64 = 1.25;
 /// The weight of a peeling job falls by a factor of e in this time. The result outlasts any idle time.
 const PEELING_TIME_CONSTANT: Duration = Duration::from_secs(5);
 /// Under load, a member's other work slows its peeling down, which the jobs of an idle member do not show.
@@ -31,6 +36,11 @@ const SLOW_WRITE_DURATION: Duration = Duration::from_millis(200);
 /// A header overtakes the queue in which its shards wait. A shard is late after this time.
 const MAX_SHARD_DELAY: Duration = Duration::from_secs(3);
 const MAX_HEADER_COUNT_PER_PEER: usize = 512;
+
+/// Returns the packets per second that a processor must carry so that it never lowers the rate, even during a flood.
+pub fn compute_min_capacity(parameters: &Parameters, layout: LayerLayout) -> f64 {
+    FLOOD_SLOWDOWN_FACTOR * parameters.compute_peak_packet_rate(layout) / MAX_PEELING_UTILIZATION
+}
 
 /// Divides the time in which any peeling job was pending by the work of the finished ones. Work is a
 /// job's number of packets times its number of layers.
@@ -193,5 +203,15 @@ impl ResourceMonitor {
         ]
         .into_iter()
         .find_map(|(resource, is_slow)| is_slow.then_some(resource))
+    }
+}
+
+#[cfg(test)]
+impl ResourceMonitor {
+    /// Returns the monitor of a member that peels `capacity` packets per second without a flood, and is flooded.
+    pub(crate) fn with_flooded_processor(layout: LayerLayout, capacity: f64) -> Self {
+        let finished_work = PacketWork::new(layout).layer_count * capacity / FLOOD_SLOWDOWN_FACTOR;
+        let peeling_jobs = PeelingJobs { busy_seconds: 1.0, finished_work, ..Default::default() };
+        Self { peeling_jobs, ..Default::default() }
     }
 }

@@ -96,6 +96,7 @@ impl Controller {
         let limit = self.rate_limit.unwrap_or(load.max_rate);
         let is_closed = rate < min_rate / 2.0
             && limit <= min_rate
+            && self.predicted_seconds > TARGET_SECONDS
             && self.is_slowness_confirmed(&estimates, load);
         let rate = rate + (limit - rate) * (-step_seconds / SMOOTHING_SECONDS).exp();
         let rate = if is_closed { 0.0 } else { rate.max(min_rate) };

@@ -12,6 +12,7 @@ use crate::api::RefusalReason;
 use crate::directory::{Parameters, RelayDescriptor};
 use crate::entry::{Block, LaneTip, Message};
 use crate::filter::OpenEpoch;
+use crate::health::{ResourceMonitor, compute_min_capacity};
 use crate::ids::{BatchNumber, Epoch, MemberIndex};
 
 /// Offers 200 packets/s to each of `gateways`, and returns the packets per second that were saved.
@@ -230,4 +231,20 @@ fn gateways_admit_no_more_than_the_derived_rate_of_the_lowest_stated_bandwidth()
     let saved_rate = measure_saved_rate(&mut group, 1..4, 10);
     // The burst adds 3 s to the 10.
     assert!((derived_rate..derived_rate * 14 / 10).contains(&saved_rate), "{saved_rate} packets/s");
+}
+
+#[test]
+fn processor_that_passes_relay_check_reports_no_cost_to_the_controller() {
+    for admission_rate in [400, 1060, 3060] {
+        let group = build_group(admission_rate);
+        let (config, layout) = (&group.nodes[0].context.config, group.committee.layout);
+        let parameters = Parameters { admission_rate, ..Parameters::default() };
+        let has_cost = |fraction: f64| {
+            let capacity = fraction * compute_min_capacity(&parameters, layout);
+            ResourceMonitor::with_flooded_processor(layout, capacity)
+                .compute_packet_nanoseconds(config)
+                > 0
+        };
+        assert_eq!([1.0, 0.4].map(has_cost), [false, true], "admission_rate {admission_rate}");
+    }
 }

@@ -10,11 +10,12 @@ use anyhow::{Context, Result};
 use qmix_crypto::LayerLayout;
 use qmix_protocol::directory::Parameters;
 use qmix_protocol::directory::capacity::PacketWork;
+use qmix_protocol::health::compute_min_capacity;
 use qmix_relay::process::raise_file_limit;
 use qmix_relay::storage::LOW_FREE_BYTES;
 use qmix_relay::{MIN_UDP_BUFFER_BYTES, RelayConfig, UDP_BUFFER_BYTES, enlarge_udp_buffers};
 
-use super::processor::{compute_min_capacity, measure_capacity};
+use super::processor::measure_capacity;
 use super::{Finding, Report};
 use crate::commands::relay::storage::{
     EXIT_STORAGE_BYTES, describe_storage, find_storage_directory, measure_free_bytes,

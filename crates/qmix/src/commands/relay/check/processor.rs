@@ -6,9 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use qmix_crypto::packet::{PacketSize, derive_cover, peel_layers};
 use qmix_crypto::{Digest, LayerContext, LayerLayout, LayerSeed, SealContext, hash_bytes};
-use qmix_protocol::directory::Parameters;
 use qmix_protocol::directory::capacity::PacketWork;
-use qmix_protocol::health::MAX_PEELING_UTILIZATION;
 use rustix::time::{ClockId, clock_gettime};
 
 /// The size of the measured block, which is small enough to be peeled on the calling thread.
@@ -16,9 +14,6 @@ const SAMPLE_PACKET_COUNT: usize = 64;
 const SAMPLE_RUN_COUNT: usize = 5;
 /// Coding, sending, receiving and checking a byte take as long as hashing it this often.
 const HASHES_PER_TRANSFER: f64 = 25.0;
-
-/// The traffic of f flooding peers makes a member's peeling take up to this factor longer.
-const FLOOD_SLOWDOWN_FACTOR: f64 = 1.25;
 
 /// The CPU seconds of two operations on one packet.
 struct PacketCosts {
@@ -57,9 +52,4 @@ pub fn measure_capacity(layout: LayerLayout, work: PacketWork, core_count: usize
     let seconds = work.layer_count * costs.peel_seconds
         + work.copy_count * HASHES_PER_TRANSFER * costs.hash_seconds;
     core_count as f64 / seconds
-}
-
-/// Returns the lowest capacity at which this member keeps up with full lanes during a flood.
-pub fn compute_min_capacity(parameters: &Parameters, layout: LayerLayout) -> f64 {
-    FLOOD_SLOWDOWN_FACTOR * parameters.compute_peak_packet_rate(layout) / MAX_PEELING_UTILIZATION
 }
