@@ -26,6 +26,26 @@ The idea of a priority in each request, with a threshold at the server, is that 
 | Asking two cascades at once | A cheater answers first, and so gets the post. |
 | Counting each accepted health check as a packet | Health checks are cheaper to flood than posts. |
 
+## Result in a model
+
+A throwaway event model had seven cascades, 20,000 tips/s, delays of 50 to 300 ms to the gateways, and two discarding gateways in four cascades. It had the lanes' buckets and
+the sources' rules, and neither the balance nor processors. One run each:
+
+| Limits | Rules | Receipt: 99% / 99.9% / last | Connections per tip | Refused posts per tip |
+|---|---|---|---|---|
+| Three cascades at 1,500, 2,000 and 2,500 | Before | 7.7 / 9.6 / 17.3 s | 1.88 | 0.007 |
+| | With priorities and the margin | 6.2 / 6.8 / 7.2 s | 1.53 | 0 |
+| All at 3,060, with a load of 36,000 for 50 s | Before | 33.0 / 35.5 / 38.2 s | 6.9 | 0.63 |
+| | With priorities and the margin | 33.2 / 35.6 / 37.6 s | 7.2 | 0.55 |
+
+So priorities do nothing for a network that lacks capacity. A source that finds no room makes 19 handshakes in 20 s, and cheating gateways then admit sources that the honest lanes must refuse.
+
+## A gateway's processor time
+
+`perf record` of one entry group at 900 tips/s, on a busy machine without IFMA, showed no part of a connection that is worth replacing. The key exchange took 60 µs per tip, the
+handshake's signature 16 and its hashes 15. The rest was spread over the kernel, the allocator and the HTTP stack, with no function of that stack above 5 µs. Batching key exchanges for the vector kernel could save
+about 40 µs per connection, or 2% of an entry member's time, and was not built. Resumption would link a source's connections.
+
 ## Costs
 
 - Cheaters now influence the choice of a cascade. A source draws one of them in 2 of 7 requests, so a cascade's share rises by at most 7/5, or falls to at least 5/7.
