@@ -114,3 +114,20 @@ of its range moved the search's loss by at most 5%. `controller/tests.rs` has a 
 Tips in flight are still late when a member becomes much too slow: a group proves that after 7 to 9 s. In the simulator at 2,800 tips/s beside two
 faulty members, a middle member with 0.45 cores gave 33.9 s, and an exit member with 0.75 cores under `flood` 38.3 s. The old model gave 32.9 and 39.4 s, and saved 63 and 55%
 instead of 68 and 65%. Those runs had the throughput over a fixed 7 s.
+
+Between machines, at 3,500 tips/s under `flood` and `stall` with a saturated exit group, one run of each build:
+
+| Controller | Saved | Slowest from the submission |
+|---|---|---|
+| The model with two modes | 67% | 38.2 s |
+| Throughput | 88.8% | 35.2 s, and 29.1 s from the receipt |
+
+It still refused all tips for 4 s once, while the admitted ones took at most 28.6 s from their submission. My explanation, which the report cannot confirm: the small batch from an earlier cut
+waited in the exit beside large ones, and so overstated the cost. In the queueing model, with a lumpy exit group, each remedy saved up to 2.4 points more and made up to 1.2 points more late. So I kept none:
+
+| Remedy | Saved; late, % |
+|---|---|
+| None | 69.1; 5.9 |
+| Count the work on the batches behind the oldest | 70.2; 7.1 |
+| Predict at most 4 s above the observed times | 71.4; 7.1 |
+| Correct a distance from the target in 16 s instead of 10.5 s | 70.5; 6.4 |

@@ -52,7 +52,7 @@ pub(super) struct Controller {
     rate_limit: Option<f64>,
     /// From the receipt of a batch's first packet to the exit's certificate.
     pub predicted_seconds: f64,
-    /// The groups that cannot take what all lanes may.
+    /// The groups that were the last to cause a limit, which outlasts its cause for a moment.
     pub slow_groups: Vec<usize>,
 }
 
@@ -115,12 +115,13 @@ impl Controller {
         };
         self.predicted_seconds = wait_seconds + sum_seconds(0);
         // Slow writes delay a batch of any size, so no lower rate helps.
-        self.slow_groups = (0..load.groups.len())
+        let mut slow_groups: Vec<usize> = (0..load.groups.len())
             .filter(|&group| {
                 load.groups[group].write_ms > 0 && self.predicted_seconds > LATE_SECONDS
             })
             .collect();
-        if !self.slow_groups.is_empty() {
+        if !slow_groups.is_empty() {
+            self.slow_groups = slow_groups;
             return 0.0;
         }
         let mut lowest_rate = MAX_RATE_MULTIPLE * load.max_rate;
@@ -133,8 +134,11 @@ impl Controller {
             let factor = 1.0 + (TARGET_SECONDS - seconds) / CORRECTION_SECONDS;
             let rate = factor / estimate.cost - self.cover_count / self.interval_seconds;
             self.predicted_seconds = self.predicted_seconds.max(seconds);
-            self.slow_groups.extend((rate < load.max_rate).then_some(group));
+            slow_groups.extend((rate < load.max_rate).then_some(group));
             lowest_rate = lowest_rate.min(rate);
+        }
+        if !slow_groups.is_empty() {
+            self.slow_groups = slow_groups;
         }
         lowest_rate.max(0.0)
     }
