@@ -131,3 +131,6 @@ waited in the exit beside large ones, and so overstated the cost. In the queuein
 | Count the work on the batches behind the oldest | 70.2; 7.1 |
 | Predict at most 4 s above the observed times | 71.4; 7.1 |
 | Correct a distance from the target in 16 s instead of 10.5 s | 70.5; 6.4 |
+
+`links/slow-members-full-rate.toml` has a third of a processor, syncs of 250 ms and half of a link in one group each, beside two stalling members, at 3,000 tips/s. The simulator
+saved all tips within 21.4 s of their submission with 6 cores, and 92.9% within 29.7 s with 3 cores.

@@ -14,6 +14,7 @@ use crate::entry::{Block, LaneTip, Message};
 use crate::filter::OpenEpoch;
 use crate::health::{ResourceMonitor, compute_min_capacity};
 use crate::ids::{BatchNumber, Epoch, MemberIndex};
+use crate::priority::Priority;
 
 /// Offers 200 packets/s to each of `gateways`, and returns the packets per second that were saved.
 pub fn measure_saved_rate(group: &mut Group, gateways: Range<usize>, seconds: usize) -> usize {
@@ -247,4 +248,18 @@ fn processor_that_passes_relay_check_reports_no_cost_to_the_controller() {
         };
         assert_eq!([1.0, 0.4].map(has_cost), [false, true], "admission_rate {admission_rate}");
     }
+}
+
+#[test]
+fn filling_lane_refuses_first_requests_before_retries() {
+    let mut group = build_group(300);
+    let priorities = [Priority::MIN, Priority::MIN_RETRY, Priority::MAX];
+    let mut count_refused_classes = |packet_count: usize| {
+        (0..packet_count).for_each(|_| _ = group.submit_new_packet(0));
+        group.run_step();
+        let status = group.get_status(0);
+        priorities.into_iter().filter(|&priority| status.is_overloaded(priority)).count()
+    };
+    // The lane takes 100 packets/s, so it is then 0.4, 1.0, 1.6 and 2.2 s ahead.
+    assert_eq!([40, 60, 60, 60].map(&mut count_refused_classes), [0, 1, 2, 3]);
 }
