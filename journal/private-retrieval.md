@@ -49,7 +49,4 @@ Another model attacked the design before it was built.
 - A mutation that trusts a table with f votes passed every test, because the true table had more. A test now has honest
   members without a table. Mutations that ignore a row's padding, or lower the shares' degree, each failed their test.
 
-## Not built
-
-Other exit groups could copy the certified files and answer from the same table, which needs no new trust. Today only the
-reply cascade's exit group answers.
+[Replies at a million](replies-at-a-million.md) continues this entry.
