@@ -40,6 +40,9 @@ the sources' rules, and neither the balance nor processors. One run each:
 
 So priorities do nothing for a network that lacks capacity. A source that finds no room makes 19 handshakes in 20 s, and cheating gateways then admit sources that the honest lanes must refuse.
 
+`links/uneven-cascades.toml` asks the same of real relays, but has no valid run yet. In six tries with the old and the new build, on a machine with load averages
+over 100, the load generator lagged by 4 to 21 s.
+
 ## A gateway's processor time
 
 `perf record` of one entry group at 900 tips/s, on a busy machine without IFMA, showed no part of a connection that is worth replacing. The key exchange took 60 µs per tip, the
