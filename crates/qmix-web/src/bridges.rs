@@ -58,7 +58,8 @@ impl Bridges {
     pub fn new(urls: Vec<String>, hedge_delay: Duration) -> Self {
         let create_bridge = |url| {
             let (unanswered_count, request_streak) = Default::default();
-            Rc::new(Bridge { sockets: SocketPool::new(url), unanswered_count, request_streak })
+            let sockets = SocketPool::new(url, 2 * hedge_delay);
+            Rc::new(Bridge { sockets, unanswered_count, request_streak })
         };
         Self { bridges: urls.into_iter().map(create_bridge).collect(), hedge_delay }
     }

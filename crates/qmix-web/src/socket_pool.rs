@@ -36,12 +36,16 @@ pub struct SocketPool {
     idle_sockets: RefCell<Vec<PooledSocket>>,
     waiters: RefCell<VecDeque<oneshot::Sender<PooledSocket>>>,
     is_opening: Cell<bool>,
+    /// Firefox opens one WebSocket per IP address at a time, so a bridge that stalls its handshake
+    /// blocks those that share its address. This is therefore short, and doubles for a slow link.
+    open_timeout: Cell<Duration>,
 }
 
 impl SocketPool {
-    pub fn new(bridge_url: String) -> Rc<Self> {
+    pub fn new(bridge_url: String, open_timeout: Duration) -> Rc<Self> {
         let (idle_sockets, waiters, is_opening) = Default::default();
-        Rc::new(Self { bridge_url, idle_sockets, waiters, is_opening })
+        let open_timeout = open_timeout.into();
+        Rc::new(Self { bridge_url, idle_sockets, waiters, is_opening, open_timeout })
     }
 
     /// Returns a connection to `address`, or to a file of the directory. Dropping it ends it. With `is_urgent`,
@@ -85,11 +89,16 @@ impl SocketPool {
             let duration = Duration::from_secs_f64(rand::random_range(REUSE_SECONDS));
             let expiry_instant = Instant::now() + duration;
             let connect = WsMeta::connect(format!("{}/connect", self.bridge_url), None);
-            match run_with_timeout(STEP_TIMEOUT, connect).await {
+            match run_with_timeout(self.open_timeout.get(), connect).await {
                 Some(Ok((_, stream))) => {
                     self.return_socket(PooledSocket { stream, expiry_instant })
                 }
-                _ => self.waiters.borrow_mut().clear(),
+                result => {
+                    if result.is_none() {
+                        self.open_timeout.update(|timeout| STEP_TIMEOUT.min(2 * timeout));
+                    }
+                    self.waiters.borrow_mut().clear();
+                }
             }
         }
         self.is_opening.set(false);
