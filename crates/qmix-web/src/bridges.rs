@@ -56,9 +56,10 @@ pub struct Bridges {
 impl Bridges {
     /// `urls` must not be empty.
     pub fn new(urls: Vec<String>, hedge_delay: Duration) -> Self {
+        let open_timer_lock = Rc::default();
         let create_bridge = |url| {
             let (unanswered_count, request_streak) = Default::default();
-            let sockets = SocketPool::new(url, 2 * hedge_delay);
+            let sockets = SocketPool::new(url, 2 * hedge_delay, Rc::clone(&open_timer_lock));
             Rc::new(Bridge { sockets, unanswered_count, request_streak })
         };
         Self { bridges: urls.into_iter().map(create_bridge).collect(), hedge_delay }

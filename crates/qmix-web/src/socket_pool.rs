@@ -9,8 +9,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
+use gloo_timers::future::sleep;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
-use tokio::sync::oneshot;
+use tokio::sync::{Mutex, oneshot};
 use wasm_bindgen_futures::spawn_local;
 use web_time::Instant;
 use ws_stream_wasm::{WsMessage, WsMeta, WsState, WsStream};
@@ -39,13 +40,26 @@ pub struct SocketPool {
     /// Firefox opens one WebSocket per IP address at a time, so a bridge that stalls its handshake
     /// blocks those that share its address. This is therefore short, and doubles for a slow link.
     open_timeout: Cell<Duration>,
+    /// All pools share it. Only its holder's `open_timeout` runs, since the others may wait in that queue.
+    open_timer_lock: Rc<Mutex<()>>,
 }
 
 impl SocketPool {
-    pub fn new(bridge_url: String, open_timeout: Duration) -> Rc<Self> {
+    pub fn new(
+        bridge_url: String,
+        open_timeout: Duration,
+        open_timer_lock: Rc<Mutex<()>>,
+    ) -> Rc<Self> {
         let (idle_sockets, waiters, is_opening) = Default::default();
         let open_timeout = open_timeout.into();
-        Rc::new(Self { bridge_url, idle_sockets, waiters, is_opening, open_timeout })
+        Rc::new(Self {
+            bridge_url,
+            idle_sockets,
+            waiters,
+            is_opening,
+            open_timeout,
+            open_timer_lock,
+        })
     }
 
     /// Returns a connection to `address`, or to a file of the directory. Dropping it ends it. With `is_urgent`,
@@ -88,20 +102,25 @@ impl SocketPool {
         while self.waiters.borrow().iter().any(|waiter| !waiter.is_closed()) {
             let duration = Duration::from_secs_f64(rand::random_range(REUSE_SECONDS));
             let expiry_instant = Instant::now() + duration;
-            let connect = WsMeta::connect(format!("{}/connect", self.bridge_url), None);
-            match run_with_timeout(self.open_timeout.get(), connect).await {
-                Some(Ok((_, stream))) => {
-                    self.return_socket(PooledSocket { stream, expiry_instant })
-                }
-                result => {
-                    if result.is_none() {
-                        self.open_timeout.update(|timeout| STEP_TIMEOUT.min(2 * timeout));
-                    }
-                    self.waiters.borrow_mut().clear();
-                }
+            match self.open_socket().await {
+                Some(stream) => self.return_socket(PooledSocket { stream, expiry_instant }),
+                None => self.waiters.borrow_mut().clear(),
             }
         }
         self.is_opening.set(false);
+    }
+
+    async fn open_socket(&self) -> Option<WsStream> {
+        let wait_for_timeout = async {
+            let _guard = self.open_timer_lock.lock().await;
+            sleep(self.open_timeout.get()).await;
+            self.open_timeout.update(|timeout| STEP_TIMEOUT.min(2 * timeout));
+        };
+        tokio::select! {
+            biased;
+            result = WsMeta::connect(format!("{}/connect", self.bridge_url), None) => Some(result.ok()?.1),
+            () = wait_for_timeout => None,
+        }
     }
 
     fn return_socket(&self, mut socket: PooledSocket) {
