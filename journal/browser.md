@@ -52,4 +52,34 @@ receipt. The longest task, about 120 ms, is the first packet together with its e
 
 In both browsers, a tip of 16 KB in parts arrived whole during 200 s of cover, across the renewal of the WebSockets.
 
-Not run: Safari, a real phone, Tor Browser itself, and a stamp under a real overload.
+A trace of the worker's processor time split the first packet's task of 115 ms into 17 to 22 ms for TLS and the status, 46 to 57 ms for three
+certificates, and 28 to 30 ms for the packet. They are now separate tasks, but their sum is the same. Inlining blst's multiplication took a pairing from 15.4 to
+12.3 ms, which was not worth a forced header. Verifying the three certificates in one pairing product was not tried. The slowed measurement was not repeated, since the machine's load was over 300.
+
+## Stalling bridges
+
+The core asks f+1 members and then waits 20 s, so one dead member and a stalling bridge could cost that. A handshake is now repeated through
+another bridge after 2 s. A fast bridge that withholds receipts would win every such race against a slow honest one, so four unanswered requests in a row exclude it.
+
+Seconds to a saved tip on a first visit, with two liars among three bridges, on a busy machine:
+
+| The liars | Chromium, 5 runs | Firefox, 5 runs |
+|---|---|---|
+| Forward everything | 2.5 to 3.4 | 2.6 to 3.2 |
+| Stall after the WebSocket opens | 3.4 to 6.5 | 3.3 to 6.6 |
+| Corrupt bytes | 2.9 to 3.7 | 2.1 to 3.8 |
+| Withhold receipts | 2.5 to 7.4 | 2.8 to 7.3 |
+| Ignore the WebSocket's handshake | 2.4 to 5.6 | 5.3 to 34.7 |
+
+The last cell fits Firefox's queue of one opening WebSocket per IP address, since all bridges were on loopback. A timeout of 4 s that doubles gave 4.5 to 6.9 s
+and once 53.5 s: the honest bridge can time out in the queue together with the liars, although the machine was also overloaded then. With one timer running at a time, 12 runs took 2.9 to 17.3 s.
+
+## Size
+
+With 1,008 relays the file had 2.08 MB. A TLS provider without RSA and the NIST curves saved 37 KB of the compressed core, `opt-level = "z"` 81 KB, and
+base 85 in place of Base64 115 KB of the file, which now has 1.82 MB.
+
+## Not done
+
+A page cannot ask Tor Browser for a new circuit, so a bridge still links the packets of one visit. Not run: Safari, a real phone, and Tor Browser itself,
+for which Firefox with some of its preferences stands in. `tests/browser/check_web_page_stamps.py` covers stamps.
