@@ -55,6 +55,14 @@ const HEADER_BYTES: usize = 34;
 )]
 pub struct TipId(#[serde(with = "hex")] pub [u8; 16]);
 
+impl TipId {
+    /// Returns the identifier under which an inbox shows the long tip that has this one.
+    pub fn derive_public_id(self, manifest: Option<&PartManifest>) -> Self {
+        let digest = hash_value("qmix/long-tip-id", &(self, manifest));
+        Self(*digest.0.first_chunk().expect("a digest has 32 bytes"))
+    }
+}
+
 /// The header of one part of a long tip. All parts share the tip id, `count` and `reply_key`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TipPart {

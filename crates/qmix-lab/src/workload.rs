@@ -1,6 +1,6 @@
 //! The tips of a scenario. Every machine derives the same ones from the seed.
 
-use qmix_crypto::{TipId, hash_value};
+use qmix_crypto::{MAX_TIP_BYTES, TipId, hash_value};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::{Exp1, Zipf};
@@ -37,6 +37,9 @@ impl PlannedTip {
     pub fn generate_body(&self) -> Vec<u8> {
         let mut body = vec![0; self.body_length];
         self.rng.clone().fill(&mut body[..]);
+        if body.len() > MAX_TIP_BYTES {
+            body[..size_of::<u64>()].copy_from_slice(&self.index.to_be_bytes());
+        }
         body
     }
 }
@@ -86,8 +89,12 @@ impl Workload {
         TipId((u128::from(self.seed) << 64 | u128::from(index)).to_be_bytes())
     }
 
-    /// Returns the index of the tip with `tip_id`, if the workload has one.
-    pub fn find_index(&self, tip_id: TipId) -> Option<u64> {
+    /// Returns the index of the tip with `tip_id`, if the workload has one. An inbox shows only a hash of
+    /// a long tip's identifier, so the `body` of such a tip starts with its index.
+    pub fn find_index(&self, tip_id: TipId, body: &[u8]) -> Option<u64> {
+        if let Some(&prefix) = body.first_chunk().filter(|_| body.len() > MAX_TIP_BYTES) {
+            return Some(u64::from_be_bytes(prefix)).filter(|&index| index < self.tip_count());
+        }
         let index = u128::from_be_bytes(tip_id.0) as u64;
         (index < self.tip_count() && self.get_tip_id(index) == tip_id).then_some(index)
     }

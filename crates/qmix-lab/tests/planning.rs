@@ -126,8 +126,8 @@ fn workload_follows_the_rate_and_the_skew() {
     let lengths: BTreeSet<_> = tips.iter().map(|tip| tip.generate_body().len()).collect();
     assert_eq!(lengths, [1, 2, 3].into());
     assert_eq!(Workload::new(&scenario).get_tip(7).generate_body(), tips[7].generate_body());
-    assert_eq!(workload.find_index(workload.get_tip_id(7)), Some(7));
-    assert_eq!(workload.find_index(qmix_crypto::TipId(7u128.to_be_bytes())), None);
+    assert_eq!(workload.find_index(workload.get_tip_id(7), &[]), Some(7));
+    assert_eq!(workload.find_index(qmix_crypto::TipId(7u128.to_be_bytes()), &[]), None);
 }
 
 #[test]

@@ -49,6 +49,11 @@ fn run_scenario(name: &str) {
 }
 
 #[test]
+fn large_packets_arrive_once_while_two_members_of_every_group_cheat() {
+    run_scenario("quick/large-packets.toml");
+}
+
+#[test]
 fn every_committed_scenario_loads() {
     let entries = WalkDir::new(get_scenario_path("")).into_iter().map(Result::unwrap);
     let paths: Vec<_> = entries.filter(|entry| entry.file_type().is_file()).collect();

@@ -15,6 +15,13 @@ fn fixed_seeds_pass_and_reach_every_agreement_path() {
 }
 
 #[test]
+fn seeds_with_large_packets_pass() {
+    (0..6).into_par_iter().map(|index| 64 * index + 61).for_each(|seed| {
+        run_seed(seed, false).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    });
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let summaries = [1, 2, 3].map(|seed| [(); 2].map(|()| run_seed(seed, false).unwrap()));
     for [first, second] in &summaries {

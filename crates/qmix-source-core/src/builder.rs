@@ -1,6 +1,8 @@
 //! Construction of packets.
 
-use qmix_crypto::packet::{SelectorRanges, build_cover_body, encode_body, wrap_packets};
+use qmix_crypto::packet::{
+    SelectorRanges, build_cover_body, encode_bodies, encode_body, pad_bodies, wrap_packets,
+};
 use qmix_crypto::{CryptoError, MailboxPublicKey, TipPart, seal_marked_part, seal_tip};
 use qmix_protocol::directory::Mailbox;
 use rand::CryptoRng;
@@ -15,7 +17,7 @@ pub enum Payload {
         key: MailboxPublicKey,
         reply_key: Option<[u8; 32]>,
     },
-    /// A bucket entry that is sealed already.
+    /// Concatenated bucket entries that are sealed already, and fit into one packet.
     Entry(Vec<u8>),
     Cover,
 }
@@ -67,7 +69,7 @@ impl VerifiedEpoch {
         payload: Payload,
     ) -> Result<Vec<u8>, InputError> {
         let context = &self.seal_context;
-        match payload {
+        let mut body = match payload {
             Payload::Tip { tip, bucket, key, reply_key } => {
                 let body = &tip.body;
                 match reply_key.map(|reply_key| TipPart { index: 0, count: 1, reply_key }) {
@@ -80,10 +82,13 @@ impl VerifiedEpoch {
                 .and_then(|entry| self.encode_body_with(rng, &entry))
                 .map_err(|_| InputError::InvalidMailboxKey { name: tip.mailbox.clone() })
             }
-            Payload::Entry(entry) => {
-                self.encode_body_with(rng, &entry).map_err(InputError::InvalidStoredEntry)
+            Payload::Entry(entries) => {
+                encode_bodies(rng, SelectorRanges::new(self.bucket_count), &entries)
+                    .map_err(InputError::InvalidStoredEntry)
             }
             Payload::Cover => Ok(build_cover_body(rng, context)),
-        }
+        }?;
+        pad_bodies(rng, context, self.packet_size, &mut body);
+        Ok(body)
     }
 }

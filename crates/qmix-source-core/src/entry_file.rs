@@ -11,8 +11,9 @@ use crate::{ContentKind, EntryState, Fingerprint, Packet, ProxyRequirement, Subm
 
 /// Format 3 adds `requires_proxy`, which a reader of format 2 would ignore, and `number`. Format 4
 /// adds `checksum`, `directory_version`, `final_progress`, `is_route_unknown`, `is_unreported` and
-/// `receipt`. Format 5 adds `entry_identities` and the fingerprint's `folded`.
-const FORMAT_VERSION: u32 = 5;
+/// `receipt`. Format 5 adds `entry_identities` and the fingerprint's `folded`. Format 6 is written only
+/// for a large packet, which a reader of format 5 would take for one part of its tip.
+const FORMAT_VERSION: u32 = 6;
 const CHECKSUM_FIELD: &str = "checksum";
 
 /// The random name of an entry in its outbox.
@@ -37,7 +38,7 @@ struct EntryFile<T> {
     body: T,
 }
 
-/// A [`Submission`] in formats 2 to 5, which encode its two enums in several fields each.
+/// A [`Submission`] in formats 2 to 6, which encode its two enums in several fields each.
 #[derive(Serialize, Deserialize)]
 struct StoredSubmission {
     kind: ContentKind,
@@ -150,7 +151,9 @@ impl V1Submission {
 
 pub fn encode_entry_file(network: Digest, submission: &Submission) -> Vec<u8> {
     let body = StoredSubmission::new(submission);
-    let file = EntryFile { format_version: FORMAT_VERSION, network, body };
+    let is_large = submission.get_packet().is_some_and(Packet::is_large);
+    let file =
+        EntryFile { format_version: if is_large { FORMAT_VERSION } else { 5 }, network, body };
     let mut file = json!(file);
     file[CHECKSUM_FIELD] = compute_checksum(&file);
     serde_json::to_vec_pretty(&file).expect("all keys are strings")

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use qmix_crypto::packet::PacketSize;
 use qmix_crypto::{Digest, EnvelopeKeys, SealContext, hash_value};
 use qmix_protocol::api::{EpochKeys, ReceiptStatement};
 use qmix_protocol::committee::{Certificate, Committee};
@@ -30,6 +31,7 @@ pub struct VerifiedEpoch {
     pub min_directory_version: u64,
     /// The number of buckets that the exit group has certified.
     pub bucket_count: u32,
+    pub packet_size: PacketSize,
 }
 
 /// Results by hash of the input. Concurrent requests for one input share a verification, since the
@@ -104,5 +106,6 @@ fn verify_certificates(
         envelopes: keys.list_envelope_keys(&committees[0]),
         min_directory_version: keys.get_min_directory_version(),
         bucket_count,
+        packet_size: committees[0].packet_size,
     }))
 }

@@ -127,6 +127,8 @@ pub enum RefusalError {
     RelaysOutdated { cascade: CascadeId },
     #[error("the directory has no active cascade")]
     NoActiveCascade,
+    #[error("the directory has no active cascade of large packets")]
+    NoLargeCascade,
     #[error("the directory does not list cascade {cascade}")]
     UnknownCascade { cascade: CascadeId },
     #[error("the relays use directory version {required_version}; the mirror has only {version}")]

@@ -51,7 +51,8 @@ impl SourceCore {
 /// those of the confirmed set.
 pub(crate) struct CascadeDraw<'a> {
     session: &'a Session,
-    start_time: Time,
+    /// `None` for cascades that are outside the open set.
+    start_time: Option<Time>,
     pub ids: VecDeque<CascadeId>,
     /// The cascades among which the first of `ids` was drawn.
     candidates: BTreeSet<CascadeId>,
@@ -62,24 +63,30 @@ pub(crate) struct CascadeDraw<'a> {
 impl<'a> CascadeDraw<'a> {
     /// The cascades of an earlier open set precede the other `ids`. With `is_overloaded` they follow
     /// those, since an overloaded gateway does not say which cascades have opened.
-    pub fn new(session: &'a Session, mut ids: Vec<CascadeId>, is_overloaded: bool) -> Self {
+    pub fn new(
+        session: &'a Session,
+        mut ids: Vec<CascadeId>,
+        is_overloaded: bool,
+        uses_open_set: bool,
+    ) -> Self {
         session.shuffle(&mut ids);
         let mut candidates = BTreeSet::from_iter(ids.iter().copied());
-        if let Some(set) = session.get_open_set() {
+        if let Some(set) = session.get_open_set().filter(|_| uses_open_set) {
             let is_preferred = |id: &CascadeId| set.cascades.contains(id) != is_overloaded;
             if ids.iter().any(is_preferred) {
                 candidates.retain(is_preferred);
             }
             ids.sort_by_key(|id| !candidates.contains(id));
         }
-        let (start_time, refusing_ids) = (session.io.get_time(), BTreeSet::new());
+        let (start_time, refusing_ids) =
+            (uses_open_set.then(|| session.io.get_time()), BTreeSet::new());
         Self { session, start_time, ids: ids.into(), candidates, refusing_ids, is_confirmed: false }
     }
 
     /// Continues with the other cascades of the confirmed set, if there is one.
     pub fn handle_refusal(&mut self, id: CascadeId) {
         self.refusing_ids.insert(id);
-        if let Some(set) = self.session.get_open_set_since(self.start_time) {
+        if let Some(set) = self.get_fresh_set() {
             self.draw_from(set);
         }
     }
@@ -87,7 +94,7 @@ impl<'a> CascadeDraw<'a> {
     /// Returns whether the source stays with the cascade `id`, which accepts. It draws again, once, if
     /// the set has a cascade that had no chance in the first draw.
     pub fn handle_acceptance(&mut self, id: CascadeId) -> bool {
-        let set = self.session.get_open_set_since(self.start_time).filter(|_| !self.is_confirmed);
+        let set = self.get_fresh_set().filter(|_| !self.is_confirmed);
         let Some(set) =
             set.filter(|set| set.cascades.iter().any(|id| !self.candidates.contains(id)))
         else {
@@ -95,6 +102,10 @@ impl<'a> CascadeDraw<'a> {
         };
         self.draw_from(set);
         self.ids.front().is_none_or(|&first_id| first_id == id)
+    }
+
+    fn get_fresh_set(&self) -> Option<OpenSetSummary> {
+        self.session.get_open_set_since(self.start_time?)
     }
 
     fn draw_from(&mut self, OpenSetSummary { cascades: mut ids, .. }: OpenSetSummary) {

@@ -25,6 +25,14 @@ use crate::{Challenge, MemberRequest, Operation, Packet, SourceCore, TransportEr
 /// Hashing stops after this part of `stamp_duration`, so that a slow device posts in time.
 const MAX_HASHING_FRACTION: f64 = 0.9;
 
+/// A large packet's stamp takes this multiple of the hashes and of the time. With a higher one, the
+/// gateway's challenge would expire during the upload.
+const LARGE_STAMP_FACTOR: u32 = 3;
+
+fn get_stamp_factor(committee: &Committee) -> u32 {
+    if committee.packet_size.is_large() { LARGE_STAMP_FACTOR } else { 1 }
+}
+
 #[derive(Debug, thiserror::Error)]
 enum PostFailure {
     #[error("{}", .0.reason)]
@@ -99,8 +107,9 @@ impl Exchange<'_> {
         let random_bytes = connection.request_value(MemberRequest::Challenge).await?;
         let challenge =
             Challenge { gateway_key: connection.relay.identity.signing_key, random_bytes };
-        let (io, hash_count) = (&self.session.io, self.session.stamp_hash_count);
-        let (start_time, duration) = (io.get_time(), self.session.timing.stamp_duration);
+        let (io, factor) = (&self.session.io, get_stamp_factor(self.cascade.entry_committee()));
+        let hash_count = self.session.stamp_hash_count.saturating_mul(factor);
+        let (start_time, duration) = (io.get_time(), self.session.timing.stamp_duration * factor);
         let deadline = start_time + duration.mul_f64(MAX_HASHING_FRACTION);
         let build_operation =
             |responder| Operation::FindNonce { challenge, hash_count, deadline, responder };
@@ -204,7 +213,7 @@ impl<'a> PostSchedule<'a> {
         let (timing, fault_count) = (&self.source.timing, self.committee.fault_count());
         self.attempt_count += 1;
         if self.needs_stamps {
-            self.stamp_end_time = now + timing.stamp_duration;
+            self.stamp_end_time = now + timing.stamp_duration * get_stamp_factor(self.committee);
             self.attempt_time = self.stamp_end_time + timing.post_hedge_delay;
         } else {
             self.attempt_time = if self.attempt_count <= fault_count {
@@ -233,7 +242,9 @@ impl<'a> PostSchedule<'a> {
             self.overloaded_members.insert(member);
             // f members alone must not make a source compute stamps, or choose when it does.
             if self.overloaded_members.len() > self.committee.fault_count() {
-                self.source.network.record_overload();
+                if !self.committee.packet_size.is_large() {
+                    self.source.network.record_overload();
+                }
                 self.needs_stamps |= self.source.stamp_hash_count > 0;
             }
         }

@@ -102,14 +102,17 @@ impl Session {
             }
             return Ok(saved);
         }
+        let is_waiting_for_page =
+            submission.is_waiting_for_page(self.io.execute(Operation::ReadMarkers).await);
         // A posted part is settled, like the cover that it could have been.
         if submission.count_parts().1 > 1 && submission.get_packet().is_none() {
             submission.check_sendable()?;
-            return Err(RefusalError::LongTip.into());
+            if is_waiting_for_page {
+                return Err(RefusalError::LongTip.into());
+            }
+            submission.is_large = true;
         }
         self.bind_route(submission)?;
-        let is_waiting_for_page =
-            submission.is_waiting_for_page(self.io.execute(Operation::ReadMarkers).await);
         // A question to the user must precede all traffic. A cover packet before it and the tip's
         // packet after it would show an observer that a key in the recipient's bucket has changed.
         let view = self.network.get_view();

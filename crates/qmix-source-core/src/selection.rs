@@ -48,6 +48,7 @@ impl Session {
         &self,
         preferred_id: Option<CascadeId>,
         evidence: EpochEvidence,
+        is_large: bool,
     ) -> Result<(Arc<DirectoryView>, Admission), RefusalError> {
         let (mut retry_count, start_time) = (0, self.io.get_time());
         let mut overload_retry_count = 0;
@@ -55,7 +56,7 @@ impl Session {
         loop {
             self.pad_update(start_time).await;
             let view = self.network.get_view();
-            let (mut active_ids, mut other_ids) = view.partition_cascades();
+            let (mut active_ids, mut other_ids) = view.partition_cascades(is_large);
             for ids in [&mut active_ids, &mut other_ids] {
                 self.shuffle(ids);
                 if retry_count > 0 {
@@ -64,7 +65,7 @@ impl Session {
             }
             let is_view_current = || self.network.get_version() == view.directory.version;
             let (has_alternative, is_retry) =
-                (view.partition_cascades().0.len() > 1, overload_retry_count > 0);
+                (view.partition_cascades(is_large).0.len() > 1, overload_retry_count > 0);
             // A page has its next slot instead.
             let may_retry = !self.tracks_congestion
                 && overload_retry_count < MAX_OVERLOAD_RETRY_COUNT
@@ -76,8 +77,9 @@ impl Session {
                     && evidence == EpochEvidence::SignedStatus,
                 may_use_stamps: !may_retry,
             };
-            let mut result =
-                self.find_accepting_cascade(&view, active_ids, preferred_id, evidence, rules).await;
+            let mut result = self
+                .find_accepting_cascade(&view, active_ids, is_large, preferred_id, evidence, rules)
+                .await;
             match result {
                 Ok(_) => {}
                 Err(RefusalError::Refusing { cascade, reason: RefusalReason::Inactive }) => {
@@ -96,6 +98,9 @@ impl Session {
                 Err(RefusalError::NoActiveCascade) => {
                     let refresh = self.wait_for_refresh(OUTDATED_REFRESH_INTERVAL);
                     join(refresh, self.search_newer_directory()).await;
+                    if is_large {
+                        result = Err(RefusalError::NoLargeCascade);
+                    }
                 }
                 Err(RefusalError::Refusing { reason: RefusalReason::Overloaded, .. }) => {
                     if may_retry {
@@ -128,6 +133,7 @@ impl Session {
         &self,
         view: &DirectoryView,
         mut ids: Vec<CascadeId>,
+        is_large: bool,
         preferred_id: Option<CascadeId>,
         evidence: EpochEvidence,
         OverloadRules { is_retry, is_deferrable, may_use_stamps }: OverloadRules,
@@ -135,10 +141,10 @@ impl Session {
         let (mut result, mut overloaded_count) =
             (Err(RefusalError::NoActiveCascade), usize::from(is_retry));
         let mut first_overloaded = None;
-        ids.extend(view.iter_draining_ids());
-        let mut draw = CascadeDraw::new(self, ids, is_retry);
+        ids.extend(view.iter_draining_ids(is_large));
+        let mut draw = CascadeDraw::new(self, ids, is_retry, !is_large);
         // An open set lists the draining cascades that still take packets.
-        let has_reserve = view.directory.has_reserve_cascade();
+        let has_reserve = !is_large && view.directory.has_reserve_cascade();
         let is_active = |id: &CascadeId| has_reserve || view.directory.is_cascade_active(*id);
         if let Some(first_index) = draw.ids.iter().position(is_active)
             && let Some(index) =

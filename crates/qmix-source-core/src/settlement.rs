@@ -6,9 +6,8 @@ use std::time::Duration;
 
 use futures_channel::oneshot;
 use futures_util::FutureExt;
-use qmix_crypto::packet::POSTED_PACKET_BYTES;
 use qmix_protocol::Time;
-use qmix_protocol::api::VerifiedReceipt;
+use qmix_protocol::api::{RefusalReason, VerifiedReceipt};
 use rand::CryptoRng;
 
 use crate::content::sealed::{SealedTip, check_thread_key, seal_entry};
@@ -26,6 +25,9 @@ use crate::{
 /// A packet of an outbox is posted at a multiple of this time after the health check. The time to
 /// seal and store it depends on its content.
 const POST_DELAY_STEP: Duration = Duration::from_millis(100);
+
+/// The replacement of an excluded large packet ends after this many retries.
+const MAX_LARGE_RETRY_COUNT: usize = 3;
 
 /// The final answer of an entry group about a packet.
 pub(crate) enum Settlement {
@@ -103,6 +105,7 @@ impl Session {
         {
             submission.entry_identities = self.network.find_entry_identities(packet.cascade);
         }
+        submission.is_large = submission.get_packet().map_or(submission.is_large, Packet::is_large);
         let progress = Progress::default();
         let requirement =
             self.io.wait_for_proxy_requirement().map(|()| Some(Err(SendError::ProxyRequired)));
@@ -114,8 +117,8 @@ impl Session {
             None => Err(RefusalError::Stopped.into()),
         });
         let result = result.map_err(|error| self.prefer_input_error(submission, error));
-        let has_next_part =
-            result.is_ok() && submission.sealed.as_mut().is_some_and(SealedTip::advance_part);
+        let has_next_part = result.as_ref().is_ok_and(|saved| !saved.packet.is_large())
+            && submission.sealed.as_mut().is_some_and(SealedTip::advance_part);
         if let (Ok(saved), true) = (&result, is_reported && !has_next_part) {
             self.report_receipt(saved).await;
         }
@@ -265,7 +268,7 @@ impl Session {
         let query = packet.build_query();
         let exchange = Exchange { session: self, cascade: &cascade, packet, query, progress };
         // No gateway takes a packet of format 1, which an outbox of an earlier release may hold.
-        if packet.bytes.len() != POSTED_PACKET_BYTES || exchange.is_removed() {
+        if packet.get_size().is_none() || exchange.is_removed() {
             return exchange.resolve_inclusion().await;
         }
         let (inclusion_trigger, trigger_receiver) = oneshot::channel();
@@ -281,16 +284,18 @@ impl Session {
     ) -> Result<(Packet, Route, Time), SendError> {
         let (mut has_posted_cover, mut retry_count) = (false, 0);
         loop {
-            let (view, Admission { epoch, mut route, .. }) =
-                match self.choose_cascade(submission.preferred_cascade, evidence).await {
-                    // The replacement of an excluded tip is retried in the same way.
-                    Err(_) if has_posted_cover => {
-                        self.wait_for_retry(retry_count).await;
-                        retry_count += 1;
-                        continue;
-                    }
-                    result => result?,
-                };
+            let (view, Admission { epoch, mut route, .. }) = match self
+                .choose_cascade(submission.preferred_cascade, evidence, submission.is_large)
+                .await
+            {
+                // The replacement of an excluded tip is retried in the same way.
+                Err(_) if has_posted_cover => {
+                    self.wait_for_retry(retry_count).await;
+                    retry_count += 1;
+                    continue;
+                }
+                result => result?,
+            };
             let (admission_time, version) = (self.io.get_time(), view.directory.version);
             let entry_identities = view.list_entry_identities(epoch.cascade);
             route.is_replacement = evidence == EpochEvidence::FastVotes;
@@ -366,6 +371,16 @@ impl Session {
             match self.prepare_packet(submission, EpochEvidence::FastVotes).await {
                 Ok((new, ..)) if new.cascade == excluded.cascade && new.epoch <= excluded.epoch => {
                 }
+                // A flood or an outage must not keep a long tip from leaving in parts.
+                Ok((Packet { cascade, .. }, route, _))
+                    if excluded.is_large() && route.needs_stamps =>
+                {
+                    let reason = RefusalReason::Overloaded;
+                    return Err(RefusalError::Refusing { cascade, reason }.into());
+                }
+                result @ Err(_) if excluded.is_large() && retry_count >= MAX_LARGE_RETRY_COUNT => {
+                    return result;
+                }
                 Err(SendError::Refused(error)) if !error.depends_on_recipient() => {
                     progress.set_reason(error.to_string());
                 }
@@ -409,7 +424,7 @@ fn select_payload(
     epoch: &VerifiedEpoch,
     submission: &mut Submission,
 ) -> Result<Payload, SendError> {
-    let (part_index, part_count) = submission.count_parts();
+    let (part_index, _) = submission.count_parts();
     Ok(match (&submission.tip, &mut submission.sealed) {
         (Some(tip), sealed) => {
             // Each part goes to the key of its own epoch, and the inbox joins the parts of all keys.
@@ -420,9 +435,13 @@ fn select_payload(
                 .map(|sealed| sealed.update_keys(rng, view, tip, key))
                 .transpose()?;
             epoch.check_mailbox(mailbox)?;
-            if let Some(thread_key) = thread_key.filter(|_| part_count > 1) {
+            if tip.is_long() {
+                let thread_key = thread_key.unwrap_or(key);
                 check_thread_key(directory, mailbox, thread_key)?;
-                Payload::Entry(seal_entry(rng, directory, mailbox, thread_key, tip, part_index)?)
+                let entries = (part_index..tip.count_parts())
+                    .take(epoch.packet_size.entry_count())
+                    .map(|index| seal_entry(rng, directory, mailbox, thread_key, tip, index));
+                Payload::Entry(entries.collect::<Result<Vec<_>, _>>()?.concat())
             } else {
                 let reply_key = (tip.thread.as_ref())
                     .map(|thread| thread.derive_reply_key(directory, mailbox, key))

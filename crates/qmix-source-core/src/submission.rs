@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use qmix_crypto::packet::PacketSize;
 use qmix_crypto::{PublicIdentity, TipId};
 use qmix_protocol::api::{InclusionQuery, Receipt};
 use qmix_protocol::directory::Directory;
@@ -28,6 +29,16 @@ fn deserialize_hex<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<
 }
 
 impl Packet {
+    /// Returns `None` for a packet of format 1, which an outbox of an earlier release may hold.
+    pub fn get_size(&self) -> Option<PacketSize> {
+        PacketSize::from_posted_length(self.bytes.len())
+    }
+
+    /// A large packet holds all unsaved parts of its tip.
+    pub fn is_large(&self) -> bool {
+        self.get_size().is_some_and(PacketSize::is_large)
+    }
+
     /// Returns the query for whether a decided batch contains this packet.
     pub fn build_query(&self) -> InclusionQuery {
         InclusionQuery::new(self.epoch, &self.bytes)
@@ -113,6 +124,8 @@ pub struct Submission {
     pub(crate) post_gate: PostGate,
     /// The active cascade that is tried first for a new packet, instead of a random one.
     pub(crate) preferred_cascade: Option<CascadeId>,
+    /// A new packet goes to a cascade of large packets.
+    pub(crate) is_large: bool,
 }
 
 /// Decides once between the first post of a tip and its user's request to discard it.
@@ -137,7 +150,7 @@ impl PostGate {
 
 impl Submission {
     pub fn from_tip(tip: Tip) -> Self {
-        Self { kind: ContentKind::Tip, tip: Some(tip), ..Self::default() }
+        Self { kind: ContentKind::Tip, is_large: tip.is_long(), tip: Some(tip), ..Self::default() }
     }
 
     pub fn new_cover() -> Self {
@@ -171,7 +184,8 @@ impl Submission {
     /// Returns a submission that only settles the packet of this entry, which another process has
     /// locked. Returns `None` if no packet's receipt would be that of the whole tip.
     pub fn copy_packet(&self) -> Option<Self> {
-        if matches!(self.state, EntryState::Expired(_)) || self.count_parts().1 > 1 {
+        let is_part = self.count_parts().1 > 1 && !self.get_packet()?.is_large();
+        if matches!(self.state, EntryState::Expired(_)) || is_part {
             return None;
         }
         Some(Self {
@@ -225,8 +239,8 @@ impl Submission {
 
     /// Erases a discarded tip. Its slot continues with cover, so that the traffic does not change.
     pub(crate) fn replace_with_cover(&mut self) {
-        let Self { proxy_requirement, preferred_cascade, .. } = *self;
-        *self = Self { proxy_requirement, preferred_cascade, ..Self::new_cover() };
+        let Self { proxy_requirement, preferred_cascade, is_large, .. } = *self;
+        *self = Self { proxy_requirement, preferred_cascade, is_large, ..Self::new_cover() };
     }
 
     /// Reduces a tip to what a repetition of its command needs.

@@ -18,6 +18,14 @@ impl Tip {
     pub fn new(mailbox: impl Into<String>, body: impl Into<Vec<u8>>) -> Result<Self, InputError> {
         Self::from_parts(TipId(rand::random()), mailbox.into(), body.into())
     }
+
+    /// See [`Self::from_long_parts`].
+    pub fn new_long(
+        mailbox: impl Into<String>,
+        body: impl Into<Vec<u8>>,
+    ) -> Result<Self, InputError> {
+        Self::from_long_parts(TipId(rand::random()), mailbox.into(), body.into())
+    }
 }
 
 impl TipIdentifiers {

@@ -11,10 +11,10 @@ use futures_util::stream::FuturesUnordered;
 use qmix_client::files::{FileError, is_standard_input, open_input};
 use qmix_client::shutdown::{wait_for_hangup, wait_for_shutdown};
 use qmix_client::source::{
-    ClaimedEntry, ContentKind, InputError, Outbox, OutboxScan, Passphrase, RefusalError, Saved,
-    SendAttempt, SendError, Source, Thread, Tip, TipClaim, UnclaimedTip,
+    ClaimedEntry, ContentKind, InputError, MAX_TEXT_BYTES, Outbox, OutboxScan, Passphrase,
+    RefusalError, Saved, SendAttempt, SendError, Source, Thread, Tip, TipClaim, UnclaimedTip,
 };
-use qmix_crypto::packet::{POSTED_PACKET_BYTES, hash_posted_element};
+use qmix_crypto::packet::hash_posted_element;
 use qmix_crypto::{MAX_TIP_BYTES, TipId, hash_packet};
 use qmix_protocol::api::Receipt;
 use qmix_protocol::context::encode;
@@ -56,7 +56,8 @@ pub struct SendArguments {
     /// Read that passphrase from this file or pipe instead of the terminal
     #[arg(long, value_name = "FILE", requires = "follow_up", conflicts_with = "allow_replies")]
     passphrase_file: Option<PathBuf>,
-    /// The tip, 1 to 2048 bytes, or to 2014 with a passphrase; "-" is standard input
+    /// The tip, 1 to 2048 bytes, or to 2014 with a passphrase, or to 16384 in a network with large
+    /// packets; "-" is standard input
     #[arg(default_value = "-")]
     file: PathBuf,
 }
@@ -109,8 +110,7 @@ impl SendArguments {
         // Argon2id runs before the first request, so that its duration does not show in the traffic.
         if let Some(passphrase) = passphrase {
             let network = config.authorities.network;
-            tip = (tip.with_thread(Thread::derive(passphrase, network, self.follow_up).await))
-                .with_exit_status(ExitStatus::BadInput)?;
+            tip = tip.with_long_thread(Thread::derive(passphrase, network, self.follow_up).await);
         }
         let (registration, attempt) = match attempt {
             Ok(attempt) => (attempt.register_tip(&tip), Some(attempt)),
@@ -124,14 +124,23 @@ impl SendArguments {
                 let Some(id) = outbox.find_stored_tip(&tip, config.authorities.network)? else {
                     return Err(error);
                 };
-                print_outcome(self.common.json, Some(id), ContentKind::Tip, None);
+                // The identifier of a long tip depends on the mailbox's key.
+                let id = tip.check_standard_length().is_ok().then_some(id);
+                print_outcome(self.common.json, id, ContentKind::Tip, None);
                 return report_pending_tip(format!("{error:#}"), &outbox);
             }
         };
         cancel_after(&stop, self.common.timeout);
         let directory = source.get_directory();
-        let name = directory.match_mailbox(&self.to).map_or(&self.to, |mailbox| &mailbox.name);
-        let claim = outbox.claim_tip(tip.with_mailbox(name), directory.network);
+        let mailbox = directory.match_mailbox(&self.to);
+        let tip = tip.with_mailbox(mailbox.map_or(&self.to, |mailbox| &mailbox.name));
+        if let Err(error) = tip.check_standard_length()
+            && !directory.takes_large_packets()
+            && outbox.find_stored_tip(&tip, directory.network)?.is_none()
+        {
+            return Err(error).with_exit_status(ExitStatus::BadInput);
+        }
+        let claim = outbox.claim_tip(tip.clone(), directory.network);
         let claim = claim.context("this run has posted nothing")?;
         let is_new = matches!(claim, TipClaim::New(_));
         // A stored tip is continued, so only a new one can be a second copy.
@@ -150,7 +159,10 @@ impl SendArguments {
             (self.common.print_passphrase(passphrase))
                 .context("cannot print the passphrase, so the tip was not sent")?;
         }
-        let (id, entry_path) = (Some(claim.tip_id()), claim.path().map(Path::to_owned));
+        let tip = tip.with_id(claim.tip_id());
+        let id = mailbox.map_or(tip.id(), |mailbox| tip.compute_public_id(mailbox.sealing_key));
+        drop(tip);
+        let (id, entry_path) = (Some(id), claim.path().map(Path::to_owned));
         let send = async {
             let sender = self.common.attach_output(&source, id, ContentKind::Tip);
             let result = show_progress(sender.send_claim(claim, stop.cancelled())).await;
@@ -308,8 +320,7 @@ fn describe_receipt(Saved { packet, receipt, .. }: &Saved) -> serde_json::Value 
         Receipt::Decided(_) => None,
     };
     // A packet of format 1 has no element hash, and its inclusion is signed under its packet hash.
-    let element_hash =
-        (packet.bytes.len() == POSTED_PACKET_BYTES).then(|| hash_posted_element(&packet.bytes));
+    let element_hash = packet.get_size().map(|_| hash_posted_element(&packet.bytes));
     json!({
         "cascade": packet.cascade,
         "epoch": packet.epoch,
@@ -373,23 +384,25 @@ fn read_tip(mailbox: &str, path: &Path) -> anyhow::Result<Tip> {
     let name = if is_stdin { "standard input".into() } else { path.display().to_string() };
     let read = || -> io::Result<(Vec<u8>, u64)> {
         let mut reader = open_input(path)?;
-        let mut body = Vec::with_capacity(MAX_TIP_BYTES + 1);
-        reader.by_ref().take(MAX_TIP_BYTES as u64 + 1).read_to_end(&mut body)?;
-        let excess_limit = if body.len() > MAX_TIP_BYTES { MAX_COUNTED_BYTES } else { 0 };
+        let mut body = Vec::with_capacity(MAX_TEXT_BYTES + 1);
+        reader.by_ref().take(MAX_TEXT_BYTES as u64 + 1).read_to_end(&mut body)?;
+        let excess_limit = if body.len() > MAX_TEXT_BYTES { MAX_COUNTED_BYTES } else { 0 };
         Ok((body, io::copy(&mut reader.take(excess_limit), &mut io::sink())?))
     };
     if is_stdin && io::stdin().is_terminal() {
         errln!("Type the tip, then press Ctrl-D on an empty line.");
     }
     let (body, excess_length) = read().with_context(|| format!("cannot read {name}"))?;
+    let length = match excess_length {
+        MAX_COUNTED_BYTES => format!("over {MAX_COUNTED_BYTES}"),
+        _ => (body.len() as u64 + excess_length).to_string(),
+    };
     anyhow::ensure!(
-        excess_length < MAX_COUNTED_BYTES,
-        "the tip has over {MAX_COUNTED_BYTES} bytes; expected 1 to {MAX_TIP_BYTES}"
+        body.len() <= MAX_TEXT_BYTES,
+        "the tip has {length} bytes; expected 1 to {MAX_TIP_BYTES}, or to {MAX_TEXT_BYTES} in a \
+         network with large packets"
     );
-    if excess_length > 0 {
-        return Err(InputError::TipLength { length: body.len() + excess_length as usize }.into());
-    }
-    let tip = Tip::new(mailbox, body)?;
+    let tip = Tip::new_long(mailbox, body)?;
     tip.check_no_passphrase()?;
     Ok(tip)
 }
@@ -479,6 +492,7 @@ async fn resume_entries(
 mod tests {
     use qmix_client::source::Packet;
     use qmix_crypto::BlsSignature;
+    use qmix_crypto::packet::POSTED_PACKET_BYTES;
     use qmix_protocol::api::IncludedStatement;
     use qmix_protocol::committee::{Certificate, MultiSignature};
     use qmix_protocol::{CascadeId, Epoch, MemberSet};

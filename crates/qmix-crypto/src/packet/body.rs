@@ -10,7 +10,7 @@
 use rand::{CryptoRng, Rng};
 use zeroize::Zeroizing;
 
-use super::{BODY_BYTES, SelectorRanges};
+use super::{BODY_BYTES, PacketSize, SelectorRanges};
 use crate::layout::ELEMENT_BYTES;
 use crate::mailbox::{CIPHERTEXT_OFFSET, ENCAPSULATION_OFFSET};
 use crate::x25519::{
@@ -48,6 +48,36 @@ pub fn encode_body(
 pub fn build_cover_body(rng: &mut impl CryptoRng, context: &SealContext) -> Vec<u8> {
     let (selector, entry) = (rng.random(), seal_cover(rng, context, 0));
     encode_sealed_entry(rng, selector, &entry).expect("a new encapsulation is a public key")
+}
+
+/// Like [`encode_body`], for the concatenated `entries` of one packet. The exit reads only the first
+/// selector. The others are drawn from all values, as those of derived cover are.
+pub fn encode_bodies(
+    rng: &mut impl CryptoRng,
+    ranges: SelectorRanges,
+    entries: &[u8],
+) -> Result<Vec<u8>, CryptoError> {
+    let ([first, others @ ..], []) = entries.as_chunks::<BUCKET_ENTRY_BYTES>() else {
+        return Err(CryptoError::InvalidEntryLength { length: entries.len() });
+    };
+    let mut bodies = encode_body(rng, ranges, first)?;
+    for entry in others {
+        let selector = rng.random();
+        bodies.extend(encode_sealed_entry(rng, selector, entry)?);
+    }
+    Ok(bodies)
+}
+
+/// Appends cover to `bodies` until they fill a packet of `size`.
+pub fn pad_bodies(
+    rng: &mut impl CryptoRng,
+    context: &SealContext,
+    size: PacketSize,
+    bodies: &mut Vec<u8>,
+) {
+    while bodies.len() < size.body_length() {
+        bodies.extend(build_cover_body(rng, context));
+    }
 }
 
 fn encode_sealed_entry(

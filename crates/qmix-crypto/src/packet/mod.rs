@@ -16,7 +16,9 @@ mod selector;
 mod size;
 mod wrap;
 
-pub use body::{REPLY_BUCKET, build_cover_body, decode_body, encode_body};
+pub use body::{
+    REPLY_BUCKET, build_cover_body, decode_body, encode_bodies, encode_body, pad_bodies,
+};
 pub use cover::derive_cover;
 pub use peel::{peel_layers, peel_packet, start_peeler};
 pub use posted::{convert_packets, hash_element, hash_posted_element, verify_packets};

@@ -5,6 +5,7 @@ mod admission;
 #[path = "../common/mod.rs"]
 mod common;
 mod cover;
+mod large_packets;
 mod tagging;
 mod uniformity;
 

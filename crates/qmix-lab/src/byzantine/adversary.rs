@@ -59,6 +59,10 @@ impl Adversary {
         self.signer().index
     }
 
+    pub fn get_packet_length(&self) -> usize {
+        self.signer().committee.packet_size.posted_length()
+    }
+
     pub fn own_group(&self) -> GroupIndex {
         self.signer().committee.group
     }

@@ -10,7 +10,6 @@ use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use qmix_client::connection::HealthList;
-use qmix_crypto::packet::POSTED_PACKET_BYTES;
 use qmix_protocol::agreement::{self, ViewMessage};
 use qmix_protocol::api::{Health, InclusionResponse, Refusal, RefusalReason, SubmitResponse};
 use qmix_protocol::context::encode;
@@ -124,14 +123,14 @@ fn sum_reported_heights(report: &Report) -> u64 {
 }
 
 impl Attack for Censor {
-    fn intercept_input(&mut self, _: &mut Adversary, input: Input) -> Option<Input> {
+    fn intercept_input(&mut self, adversary: &mut Adversary, input: Input) -> Option<Input> {
         match &input {
             Input::Message { message: Message::Agreement(item), .. } => {
                 self.pool.observe_message(item)
             }
             Input::Message { message: Message::Entry(entry::Message::Block(block)), .. } => {
                 let prefixes = lock(&self.controller.censored_packets);
-                let mut packets = block.packets.bytes().chunks(POSTED_PACKET_BYTES);
+                let mut packets = block.packets.bytes().chunks(adversary.get_packet_length());
                 if packets
                     .any(|item| item.first_chunk().is_some_and(|prefix| prefixes.contains(prefix)))
                 {

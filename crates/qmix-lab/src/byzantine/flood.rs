@@ -81,10 +81,11 @@ impl Flood {
         let Adversary { config: MemberConfig { signer, parameters, .. }, rng, .. } = adversary;
         // With default parameters this is a full block, and it shrinks with scaled-down ones.
         let packet_count = (parameters.min_batch_size as usize * 35).div_ceil(100);
-        let packets: Vec<u8> = (0..packet_count.min(MAX_BLOCK_PACKET_COUNT))
+        let size = signer.committee.packet_size;
+        let packets: Vec<u8> = (0..packet_count.min(size.scale_count(MAX_BLOCK_PACKET_COUNT)))
             .flat_map(|_| sign_random_packet(rng, &signer.committee, epoch))
             .collect();
-        let tree = build_packet_tree(&packets);
+        let tree = build_packet_tree(&packets, size.posted_length());
         let block = Block::new(epoch, signer.index, lane.head, &tree, packets.into());
         let signatures = SignatureSet([(signer.index, signer.sign(&block.header))].into());
         lane.head = block.header.to_tip();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use qmix_crypto::packet::{BODY_BYTES, POSTED_PACKET_BYTES, sign_packet};
+use qmix_crypto::packet::sign_packet;
 use qmix_crypto::{Chunk, Digest, HandoffKey, MerkleTree, hash_packet, hash_value};
 use qmix_protocol::agreement::{self, Phase, ViewMessage, VoteStatement, hash_proposal};
 use qmix_protocol::committee::{Committee, Signer};
@@ -89,8 +89,8 @@ pub(crate) fn forge_fragment(message: &transfer::Message) -> Option<transfer::Me
     }
 }
 
-pub(super) fn build_packet_tree(packets: &[u8]) -> MerkleTree {
-    MerkleTree::new(packets.chunks(POSTED_PACKET_BYTES).map(hash_packet).collect())
+pub(super) fn build_packet_tree(packets: &[u8], packet_length: usize) -> MerkleTree {
+    MerkleTree::new(packets.chunks(packet_length).map(hash_packet).collect())
 }
 
 /// Returns a valid packet with a random body. It costs every layer as much as a tip.
@@ -99,7 +99,7 @@ pub(crate) fn sign_random_packet(
     committee: &Committee,
     epoch: Epoch,
 ) -> Vec<u8> {
-    let mut body = [0; BODY_BYTES];
+    let mut body = vec![0; committee.packet_size.body_length()];
     rng.fill_bytes(&mut body);
     sign_packet(rng, &committee.get_seal_context(epoch), &body)
 }
@@ -107,7 +107,7 @@ pub(crate) fn sign_random_packet(
 /// Returns a well-formed block with the same parent, whose first packet is `packet`.
 fn replace_first_packet(block: &Block, packet: &[u8]) -> Block {
     let packets = [packet, &block.packets.bytes()[packet.len()..]].concat();
-    let root = build_packet_tree(&packets).root();
+    let root = build_packet_tree(&packets, packet.len()).root();
     Block { header: BlockHeader { root, ..block.header }, packets: Chunk::new(packets.into()) }
 }
 
@@ -116,7 +116,7 @@ pub(super) fn forge_child_block(block: &Block, packet: &[u8]) -> Block {
     let mut child = replace_first_packet(block, packet);
     child.header.height += 1;
     child.header.parent = block.header.compute_digest();
-    child.header.total_packet_count += (block.packets.bytes().len() / POSTED_PACKET_BYTES) as u64;
+    child.header.total_packet_count += (block.packets.bytes().len() / packet.len()) as u64;
     child
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use qmix_crypto::packet::{POSTED_PACKET_BYTES, verify_packets};
+use qmix_crypto::packet::verify_packets;
 use qmix_protocol::api::Request;
 use qmix_protocol::driver::{RequestId, StateMachine};
 use qmix_protocol::{Action, Input, Message, Peer, Time, entry};
@@ -45,7 +45,7 @@ fn insert_sample<T>(rng: &mut StdRng, samples: &mut Vec<T>, sample: T) {
 impl Replay {
     fn record_message(&mut self, adversary: &mut Adversary, peer: Peer, message: &Message) {
         if let Message::Entry(entry::Message::Block(block)) = message {
-            let packets = block.packets.bytes().chunks(POSTED_PACKET_BYTES);
+            let packets = block.packets.bytes().chunks(adversary.get_packet_length());
             for packet in packets.step_by(16) {
                 insert_sample(
                     &mut adversary.rng,

@@ -1,7 +1,6 @@
 //! Alters, drops and injects packets, and attests and sends the result.
 
 use qmix_crypto::hash_packet;
-use qmix_crypto::packet::POSTED_PACKET_BYTES;
 use qmix_protocol::api::Request;
 use qmix_protocol::{Input, Message, Peer, entry, handoff};
 use rand::Rng;
@@ -48,7 +47,7 @@ impl Attack for Tamper {
             _ if adversary.is_colluder(to) => Some(message),
             // An altered packet with its original signature precedes each valid block.
             Message::Entry(entry::Message::Block(ref block)) => {
-                let packet = &block.packets.bytes()[..POSTED_PACKET_BYTES];
+                let packet = &block.packets.bytes()[..adversary.get_packet_length()];
                 let packet = alter_bytes(packet, adversary.rng.random::<u16>().into());
                 adversary
                     .send_message(to, entry::Message::Block(forge_child_block(block, &packet)));

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use qmix::devnet::get_mailbox_name;
 use qmix_client::source::{Packet, Source, Tip, VerifiedEpoch};
-use qmix_crypto::packet::wrap_packets;
+use qmix_crypto::packet::{pad_bodies, wrap_packets};
 use qmix_crypto::{TipId, seal_tip};
 use qmix_protocol::CascadeId;
 use qmix_protocol::directory::Mailbox;
@@ -141,7 +141,7 @@ impl Load {
     }
 
     async fn send_tip(self: Arc<Self>, planned: PlannedTip) -> Result<()> {
-        let tip = Tip::new(get_mailbox_name(planned.mailbox), planned.generate_body())?
+        let tip = Tip::new_long(get_mailbox_name(planned.mailbox), planned.generate_body())?
             .with_id(self.outcomes.workload.get_tip_id(planned.index));
         let source = if planned.source == 0 { &self.busiest_source } else { &self.source };
         let source = source.clone_as_new_process();
@@ -201,6 +201,7 @@ fn build_invalid_packets(
             let offset = if rng.random() { 0 } else { body.len() - 1 };
             body[offset] ^= 0xff;
         }
+        pad_bodies(&mut rng, &epoch.seal_context, epoch.packet_size, &mut body);
         bodies.push(body);
     }
     let build_packet =

@@ -210,6 +210,7 @@ impl Placement {
             seed: hash_value("qmix/lab/network", &scenario.seed),
             cascade_count: topology.cascades,
             reserve_count: topology.reserve_cascades,
+            large_packet_bytes: Vec::new(),
             group_count: topology.groups_per_cascade,
             group_size: topology.group_size,
             mailbox_count: traffic.mailboxes,

@@ -111,7 +111,7 @@ impl Outcomes {
         let time_ms = self.get_time_ms();
         let mut counts = Counts { delivered: stored_tips.len() as u64, ..Counts::default() };
         for StoredTip { tip_id, body, .. } in stored_tips {
-            let index = self.workload.find_index(*tip_id);
+            let index = self.workload.find_index(*tip_id, body);
             match index.map(|index| self.workload.get_tip(index)) {
                 Some(tip)
                     if tip.mailbox == mailbox

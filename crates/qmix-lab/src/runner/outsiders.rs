@@ -9,7 +9,7 @@ use bytes::Bytes;
 use qmix_client::connection::{Connection, decode_body};
 use qmix_client::source::{Source, VerifiedEpoch};
 use qmix_client::stamp::{Challenge, request_challenge};
-use qmix_crypto::packet::build_cover_body;
+use qmix_crypto::packet::pad_bodies;
 use qmix_protocol::CascadeId;
 use qmix_protocol::api::SubmitResponse;
 use qmix_protocol::directory::{Cascade, RelayDescriptor};
@@ -46,7 +46,11 @@ impl PacketPool {
             let epoch = self.epoch.clone();
             let build_packets = move || {
                 let rng = &mut rand::rng();
-                let build_body = |_| build_cover_body(rng, &epoch.seal_context);
+                let build_body = |_| {
+                    let mut body = Vec::new();
+                    pad_bodies(rng, &epoch.seal_context, epoch.packet_size, &mut body);
+                    body
+                };
                 epoch.wrap_bodies(&Vec::from_iter((0..BUILD_BATCH_SIZE).map(build_body)))
             };
             packets.extend(spawn_blocking(build_packets).await?.into_iter().map(|item| item.bytes));

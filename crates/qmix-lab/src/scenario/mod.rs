@@ -9,6 +9,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use qmix_client::source::MAX_TEXT_BYTES;
 use qmix_crypto::{Digest, LayerLayout, MAX_TIP_BYTES, hash_bytes};
 use qmix_protocol::directory::Parameters;
 use serde::Deserialize;
@@ -364,9 +365,13 @@ impl Scenario {
             topology.cascades
         );
         network.validate(topology)?;
+        let [min_bytes, max_bytes] = match self.parameters.get_packet_size().is_large() {
+            true => [MAX_TIP_BYTES + 1, MAX_TEXT_BYTES],
+            false => [1, MAX_TIP_BYTES],
+        };
         ensure!(
-            [1, traffic.tip_bytes[0], traffic.tip_bytes[1], MAX_TIP_BYTES].is_sorted(),
-            "tip_bytes {:?} must ascend within 1 to {MAX_TIP_BYTES}",
+            [min_bytes, traffic.tip_bytes[0], traffic.tip_bytes[1], max_bytes].is_sorted(),
+            "tip_bytes {:?} must ascend within {min_bytes} to {max_bytes}",
             traffic.tip_bytes
         );
         for (name, value, limit) in [

@@ -5,6 +5,7 @@ use std::num::NonZeroU32;
 use std::ops::Range;
 use std::time::Duration;
 
+use qmix_crypto::packet::{POSTED_PACKET_BYTES, PacketSize};
 use qmix_protocol::directory::Parameters;
 use qmix_protocol::{GroupIndex, MemberIndex, Peer, Time};
 use rand::Rng;
@@ -138,7 +139,8 @@ fn draw_subset<T, C: FromIterator<T>>(
 }
 
 impl Plan {
-    /// Every 64th seed, starting with 0, has no faults.
+    /// Every 64th seed, starting with 0, has no faults, and every 64th, starting with 61, has large
+    /// packets.
     pub fn generate(seed: u64, rng: &mut Random) -> Self {
         let parameters = Parameters {
             min_batch_size: if rng.random_ratio(1, 200) { 70 } else { draw_item(rng, &[1, 3]) },
@@ -149,6 +151,8 @@ impl Plan {
             max_batch_wait_ms: draw_item(rng, &[500, 1500]),
             min_batch_interval_ms: draw_item(rng, &[500, 1500]),
             max_lane_backlog: draw_item(rng, &[3, 30_000]),
+            packet_bytes: if seed % 64 == 61 { PacketSize::MAX_BYTES } else { POSTED_PACKET_BYTES }
+                as u32,
             ..Parameters::default()
         };
         // Long outages span epochs, and outlast the timers that retain data for slow members.

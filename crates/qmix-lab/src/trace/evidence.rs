@@ -139,9 +139,10 @@ pub(super) fn open_tip(spec: &NetworkSpec, run: &Run, entry: &[u8]) -> Option<(T
     let first_mailbox = get_entry_bucket(entry).checked_mul(MAILBOXES_PER_BUCKET)?;
     let mailboxes = (first_mailbox..spec.mailbox_count).take(MAILBOXES_PER_BUCKET as usize);
     let mut keys = mailboxes.map(|index| spec.derive_newsroom_key(index));
-    let (id, body) =
-        keys.find_map(|key| open_entries(key.sealing_secret(), &context, entry).pop())?;
-    Some((id, body.len()))
+    keys.find_map(|key| {
+        let parts = open_entries(key.sealing_secret(), &context, entry);
+        Some((parts.first()?.0, parts.iter().map(|(_, body)| body.len()).sum()))
+    })
 }
 
 /// Returns the sample key, identifier and length of each tip of epoch 0 in `output`.

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use qmix::devnet::{Devnet, NetworkSpec, RelayProcess, get_mailbox_name, process};
 use qmix_client::connection::Connection;
-use qmix_client::source::{Outbox, Saved, Source, Tip};
+use qmix_client::source::{MAX_TEXT_BYTES, Outbox, Saved, Source, Tip};
 use qmix_crypto::packet::SelectorRanges;
 use qmix_crypto::{EnvelopeKeys, MAX_TIP_BYTES, TipId};
 use qmix_newsroom::{ExitNetwork, Follower, Inbox};
@@ -26,7 +26,7 @@ use super::recorder::{Recording, get_unix_time};
 pub(super) const TIP_MARKER: &str = "text of a traced tip";
 /// The loopback address from which all sources connect.
 pub(super) const SOURCE_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 83, 219, 201);
-/// The tips are spread over this time.
+/// The tips are spread over at least this time.
 const SEND_DURATION: Duration = Duration::from_secs(4);
 /// Limit on each phase of the run.
 const PHASE_TIMEOUT: Duration = Duration::from_secs(180);
@@ -81,9 +81,17 @@ pub(super) async fn run_experiment(spec: &NetworkSpec, root: &Path, tip_count: u
         (get_unix_time(), count_log_lines(spec, &network_root)?);
     let source = source.with_local_address(SOURCE_ADDRESS.into());
     let outbox = Outbox::open(&network_root.join("outbox"))?;
+    // The tips stay below half of the admission rate.
+    let min_duration = Duration::from_secs(2) * tip_count / spec.parameters.admission_rate;
+    let send_duration = SEND_DURATION.max(min_duration);
+    let lengths = match epoch.packet_size.is_large() {
+        true => MAX_TIP_BYTES + 1..=MAX_TEXT_BYTES,
+        false => TIP_MARKER.len()..=MAX_TIP_BYTES,
+    };
     let mut tips = try_join_all((0..tip_count).map(async |index| {
-        sleep(SEND_DURATION * index / tip_count).await;
-        send_tip(&source, &outbox, index % spec.mailbox_count).await
+        sleep(send_duration * index / tip_count).await;
+        send_tip(&source, &outbox, index % spec.mailbox_count, rand::random_range(lengths.clone()))
+            .await
     }))
     .await?;
     tips.retain(|tip| tip.saved.packet.epoch == Epoch(0));
@@ -172,10 +180,15 @@ async fn poll_until<Value>(
     }
 }
 
-async fn send_tip(source: &Source, outbox: &Outbox, mailbox: u32) -> Result<SentTip> {
+async fn send_tip(
+    source: &Source,
+    outbox: &Outbox,
+    mailbox: u32,
+    length: usize,
+) -> Result<SentTip> {
     let mut body = TIP_MARKER.as_bytes().to_vec();
-    body.resize(rand::random_range(body.len()..=MAX_TIP_BYTES), b'.');
-    let tip = Tip::new(get_mailbox_name(mailbox), body)?;
+    body.resize(length, b'.');
+    let tip = Tip::new_long(get_mailbox_name(mailbox), body)?;
     let (id, time) = (tip.id(), get_unix_time());
     let saved = source.send_with_outbox(tip, outbox, sleep(PHASE_TIMEOUT)).await;
     Ok(SentTip { id, time, saved: saved.context("a tip was not saved")? })

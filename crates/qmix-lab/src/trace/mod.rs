@@ -46,6 +46,9 @@ pub struct Arguments {
     #[arg(long, default_value_t = Parameters::default().min_batch_size)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=2500))]
     min_batch_size: u32,
+    /// Attack a cascade of large packets of this size, to which every source sends a long tip.
+    #[arg(long, value_name = "BYTES", value_parser = Parameters::parse_large_packet_bytes)]
+    large_packets: Option<u32>,
 }
 
 /// Records one run, attacks it with every coalition, and returns whether all checks passed.
@@ -56,6 +59,9 @@ pub fn run_command(arguments: Arguments) -> Result<bool> {
         write_json(path, &())?;
     }
     let mut spec = NetworkSpec::generate_default();
+    if let Some(packet_bytes) = arguments.large_packets {
+        spec.parameters = spec.parameters.with_large_packets(packet_bytes);
+    }
     spec.parameters.min_batch_size = arguments.min_batch_size;
     // The first epoch closes after the last tip instead of after 10 minutes.
     spec.parameters.epoch_packet_count = arguments.tips;

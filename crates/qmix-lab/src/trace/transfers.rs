@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use bytes::Bytes;
 use qmix::devnet::NetworkSpec;
-use qmix_crypto::packet::MIXED_PACKET_BYTES;
 use qmix_crypto::{BUCKET_ENTRY_BYTES, HandoffKey};
 use qmix_protocol::MemberIndex;
 use qmix_protocol::transfer::{ErasureCode, Header, Message, ObjectId, Part, decode_chunk};
@@ -98,7 +97,12 @@ pub(super) fn read_transfers(spec: &NetworkSpec, run: &Run) -> Result<impl Itera
     }
     let decode_step = move |(step, slices): (usize, Vec<Transfer>)| {
         let is_exit_output = step == usize::from(spec.group_count) * layer_count;
-        let packet_length = if is_exit_output { BUCKET_ENTRY_BYTES } else { MIXED_PACKET_BYTES };
+        let size = spec.parameters.get_packet_size();
+        let packet_length = if is_exit_output {
+            size.entry_count() * BUCKET_ENTRY_BYTES
+        } else {
+            size.mixed_length()
+        };
         let is_handoff = step.is_multiple_of(layer_count) && !is_exit_output;
         let slices = slices.iter().map(|slice| slice.decode_packets(packet_length, is_handoff));
         Some((step, slices.collect::<Option<_>>()?))

@@ -17,6 +17,7 @@ pub fn build_spec() -> NetworkSpec {
     NetworkSpec {
         seed: Digest([1; 32]),
         cascade_count: 1,
+        large_packet_bytes: Vec::new(),
         reserve_count: 0,
         group_count: 2,
         group_size: 4,

@@ -85,7 +85,7 @@ async fn verify_upgrade(archive: &[u8], layer_order: u32) {
             panic!("only {delivered_tips:?} arrived: {}", serde_json::json!(statuses));
         };
         for tip in tips.unwrap().1 {
-            let index = workload.find_index(tip.tip_id).unwrap();
+            let index = workload.find_index(tip.tip_id, &tip.body).unwrap();
             assert_eq!(workload.get_tip(index).generate_body(), tip.body);
             assert!(delivered_tips.insert(index), "tip {index} arrived twice");
         }
@@ -99,7 +99,7 @@ async fn verify_upgrade(archive: &[u8], layer_order: u32) {
     source.send(Tip::new(get_mailbox_name(0), "new").unwrap(), TIMEOUT).await.unwrap();
     loop {
         for tip in timeout(TIMEOUT, follower.next_tips()).await.unwrap().unwrap().1 {
-            let Some(index) = workload.find_index(tip.tip_id) else {
+            let Some(index) = workload.find_index(tip.tip_id, &tip.body) else {
                 return assert_eq!(tip.body, b"new");
             };
             assert!(delivered_tips.insert(index), "tip {index} arrived twice");

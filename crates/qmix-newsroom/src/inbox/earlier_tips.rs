@@ -7,7 +7,6 @@
 use qmix_crypto::{Digest, OpenedTip, TipId, hash_value};
 use rusqlite::{Connection, params};
 
-use super::long_tips::compute_public_id;
 use super::tips::{CHUNK_TIP_COUNT, hash_entry, hash_tip};
 use super::{Inbox, measure_free_bytes};
 use crate::NewsroomError;
@@ -92,7 +91,7 @@ impl Inbox {
         };
         let (index, count) = tip.part.map_or((0, 1), |part| (part.index, part.count));
         let parts = Vec::from_iter((0..count).map(|index| hash_part_index(tip.id, index)));
-        let public_ids = [None, tip.manifest.as_ref()].map(|list| compute_public_id(tip.id, list));
+        let public_ids = [None, tip.manifest.as_ref()].map(|list| tip.id.derive_public_id(list));
         for stored_id in [tip.id].into_iter().chain(public_ids) {
             replace_request(hash_tip_id(stored_id), &parts)?;
         }

@@ -10,7 +10,7 @@
 //! Sources before release 0.4 send no manifest, and the identifier is the only secret of their
 //! parts. So the inbox shows a hash of the identifier of each long tip.
 
-use qmix_crypto::{Digest, OpenedTip, PartManifest, TipId, TipPart, hash_value};
+use qmix_crypto::{Digest, OpenedTip, TipPart, hash_value};
 use qmix_protocol::context::encode;
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
@@ -33,12 +33,6 @@ type Parts = Vec<Option<Vec<u8>>>;
 pub(super) fn count_missing_parts(part_ranges: &[u8]) -> Option<usize> {
     let ranges: PartRanges = borsh::from_slice(part_ranges).ok()?;
     Some(ranges.iter().filter(|range| range.is_none()).count())
-}
-
-/// Returns the identifier under which the inbox shows a long tip.
-pub(super) fn compute_public_id(tip_id: TipId, manifest: Option<&PartManifest>) -> TipId {
-    let digest = hash_value("qmix/long-tip-id", &(tip_id, manifest));
-    TipId(*digest.0.first_chunk().expect("a digest has 32 bytes"))
 }
 
 /// Returns the hashes of the entry with `part` of `tip`, without and with its manifest.
@@ -206,7 +200,7 @@ impl Inbox {
             None => self.select_thread(transaction, long_tip_digest, part, earlier_thread_id)?,
         };
         let public_id =
-            earlier_tip.as_ref().map_or_else(|| compute_public_id(*id, manifest), |tip| tip.tip_id);
+            earlier_tip.as_ref().map_or_else(|| id.derive_public_id(manifest), |tip| tip.tip_id);
         // A part can equal its own marker, so an earlier, equal body does not make this a repeat.
         let tip_digest = hash_tip(public_id, thread_id, &body);
         self.insert_digest(transaction, tip_digest)?;

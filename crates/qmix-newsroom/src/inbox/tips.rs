@@ -9,7 +9,7 @@ use qmix_protocol::{BatchNumber, CascadeId};
 use rusqlite::{Connection, OptionalExtension, Row, ToSql, ffi, params};
 
 use super::Inbox;
-use super::long_tips::{compute_public_id, count_missing_parts, find_successor, hash_part_entry};
+use super::long_tips::{count_missing_parts, find_successor, hash_part_entry};
 use super::lookup::{find_row, is_indexed, list_omitted_sequences};
 use super::missing_entries::{cancel_request, forget_entries, has_requested_entries};
 use super::recovery::skip_unreadable_row;
@@ -223,7 +223,7 @@ impl Inbox {
         // Format version 3 stored the source's identifier, and no `first_sequence`. See
         // `keep_printed_ids`.
         if tip.missing_part_count > 0 && row.get::<_, u64>(7).is_err() {
-            tip.tip_id = compute_public_id(tip.tip_id, None);
+            tip.tip_id = tip.tip_id.derive_public_id(None);
         }
         Ok(tip)
     }

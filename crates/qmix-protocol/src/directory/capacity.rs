@@ -121,7 +121,8 @@ impl Parameters {
         bandwidth_mbit: u32,
         link_delay: Duration,
     ) -> u32 {
-        let scale = f64::from(self.simulation_scale.max(1));
+        let size = self.get_packet_size();
+        let scale = f64::from(self.simulation_scale.max(1)) * size.entry_count() as f64;
         let cover_rate = scale * self.compute_cover_rate();
         let rate = if (layout.fault_count(), self.layer_order) == (2, 3) {
             // The default cover takes the bandwidth of the table's first row.
@@ -139,7 +140,8 @@ impl Parameters {
             let reserve = BASE_RESERVED_COVER_MULTIPLE * cover_rate;
             BASE_MAX_UTILIZATION * (capacity - reserve) * quorum_fraction
         };
-        (rate / scale) as u32
+        let max_rate = if size.is_large() { Self::MAX_LARGE_ADMISSION_RATE } else { u32::MAX };
+        ((rate / scale) as u32).min(max_rate)
     }
 }
 

@@ -26,6 +26,10 @@ const BRIDGE_NAME_PREFIX: &str = "bridge.";
 const RESUMED_REPLIES_NAME: &str = "resumed_replies";
 /// The named value that turns a standby cascade into a reserve cascade.
 const RESERVE_NAME: &str = "reserve";
+/// A cascade of large packets is stored as on standby, so that sources of release 0.4 skip it. These
+/// named values give it another state.
+const LARGE_STATE_NAMES: [(CascadeState, &str); 2] =
+    [(CascadeState::Active, "large_active"), (CascadeState::Draining, "large_draining")];
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum StoredState {
@@ -103,6 +107,10 @@ impl Directory {
             authority_sets: authority_sets.clone(),
             reply_cascades: reply_cascades.clone(),
         };
+        let mut cascades = cascades.clone();
+        for cascade in cascades.iter_mut().filter(|cascade| cascade.has_large_packets()) {
+            cascade.state = CascadeState::Standby;
+        }
         let mut body = encode(&(network, version, cascades, bucket_count, mailboxes, extension));
         if self.get_format_version() == 4 {
             body.extend(encode(ended_cascades));
@@ -227,6 +235,11 @@ fn collect_stored_values(
     if cascade.state == CascadeState::Reserve {
         values.insert(RESERVE_NAME.into(), 1);
     }
+    for (state, name) in LARGE_STATE_NAMES {
+        if cascade.has_large_packets() && cascade.state == state {
+            values.insert(name.into(), 1);
+        }
+    }
     for (index, relay) in cascade.iter_members().enumerate() {
         values.extend(relay.bandwidth_mbit.map(|mbit| (format_bandwidth_name(index), mbit.get())));
     }
@@ -246,9 +259,13 @@ fn take_stored_values(cascade: &mut Cascade, values: &mut BTreeMap<String, u32>)
     if let Some(order) = values.remove(LATER_LAYER_ORDER_NAME) {
         cascade.parameters.layer_order = order;
     }
-    if cascade.state == CascadeState::Standby && values.get(RESERVE_NAME) == Some(&1) {
-        values.remove(RESERVE_NAME);
-        cascade.state = CascadeState::Reserve;
+    let large_states = LARGE_STATE_NAMES.into_iter().filter(|_| cascade.has_large_packets());
+    for (state, name) in Vec::from_iter(large_states.chain([(CascadeState::Reserve, RESERVE_NAME)]))
+    {
+        if cascade.state == CascadeState::Standby && values.get(name) == Some(&1) {
+            values.remove(name);
+            cascade.state = state;
+        }
     }
     for (index, relay) in cascade.groups.iter_mut().flatten().enumerate() {
         relay.bandwidth_mbit =

@@ -4,6 +4,7 @@ mod authorities;
 pub mod capacity;
 mod encoding;
 mod error;
+mod large_packets;
 mod list_limits;
 mod names;
 mod parameters;
@@ -212,6 +213,7 @@ impl Cascade {
         let mut committee = Committee::new(network, self.id, group, identities)?;
         committee.layout =
             LayerLayout::with_order(committee.fault_count(), self.parameters.layer_order)?;
+        committee.packet_size = self.parameters.get_packet_size();
         Ok(committee)
     }
 }

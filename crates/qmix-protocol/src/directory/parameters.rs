@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::LayerLayout;
+use qmix_crypto::packet::POSTED_PACKET_BYTES;
 use serde::{Deserialize, Serialize};
 
 /// The default values are the production parameters.
@@ -51,6 +52,9 @@ pub struct Parameters {
     /// Selects the plan of [`LayerLayout::with_order`].
     #[borsh(skip)]
     pub layer_order: u32,
+    /// Upper bound on the length of a posted packet. See [`Self::get_packet_size`].
+    #[borsh(skip)]
+    pub packet_bytes: u32,
     /// In the lab's timed simulator, one packet stands for this many. No file has this field, so it is 0
     /// everywhere else.
     #[borsh(skip)]
@@ -76,6 +80,7 @@ impl Default for Parameters {
             page_interval_ms: 1250,
             proxy_page_interval_ms: 800,
             layer_order: LayerLayout::LATEST_ORDER,
+            packet_bytes: POSTED_PACKET_BYTES as u32,
             simulation_scale: 0,
         }
     }
@@ -84,13 +89,14 @@ impl Default for Parameters {
 impl Parameters {
     /// Upper bound on `page_interval_ms` and `proxy_page_interval_ms`, also during an overload.
     pub const MAX_PAGE_INTERVAL_MS: u32 = 120_000;
-    /// The time between two batches at every load. A longer one breaks the delivery bound, and with a
+    /// The time between two standard batches at every load. A longer one breaks the delivery bound, and with a
     /// shorter one, open pages miss batches. It is no parameter, since those of a cascade never change.
     pub const BATCH_INTERVAL: Duration = Duration::from_millis(3500);
 
     /// Returns the time for which packets wait for a batch that is not full.
     pub fn get_batch_wait(&self) -> Duration {
-        Duration::from_millis(self.max_batch_wait_ms.into()).min(Self::BATCH_INTERVAL)
+        let wait = Duration::from_millis(self.max_batch_wait_ms.into());
+        if self.get_packet_size().is_large() { wait } else { wait.min(Self::BATCH_INTERVAL) }
     }
 
     /// Returns the minimum time between two batches. It is below [`Self::BATCH_INTERVAL`] only if
@@ -112,6 +118,7 @@ impl Parameters {
             ("page_interval_ms", &mut self.page_interval_ms),
             ("proxy_page_interval_ms", &mut self.proxy_page_interval_ms),
             ("layer_order", &mut self.layer_order),
+            ("packet_bytes", &mut self.packet_bytes),
         ]
         .into_iter()
     }

@@ -64,7 +64,8 @@ impl Directory {
         let mut merged =
             self.reply_cascades.iter().rev().skip_while(|item| Some(item.id) != resumed_id);
         self.resumed_reply_cascade = merged.find(is_listed).map(|item| item.id);
-        let first_active = self.cascades.iter().find(|item| item.state == CascadeState::Active);
+        let first_active =
+            self.iter_standard_cascades().find(|item| item.state == CascadeState::Active);
         if let Some(index) = entries.iter().rposition(|item| self.is_cascade_active(item.id)) {
             let id = entries[index].id;
             if self.reply_cascades.last().is_some_and(|last| last.id != id) {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use qmix_crypto::packet::PacketSize;
 use qmix_crypto::{LayerLayout, PublicIdentity};
 use rayon::prelude::*;
 
@@ -95,6 +96,8 @@ impl Parameters {
         }
         LayerLayout::with_order(1, self.layer_order)
             .map_err(|error| format!("parameter {error}"))?;
+        PacketSize::new(self.packet_bytes as usize)
+            .map_err(|error| format!("parameter packet_bytes: {error}"))?;
         let (batch_size, backlog) = (self.min_batch_size, self.max_lane_backlog);
         require!(
             (1..=MAX_MIN_BATCH_SIZE).contains(&batch_size),
@@ -116,6 +119,7 @@ impl Cascade {
 
     fn validate(&self) -> Result<(), String> {
         self.parameters.validate()?;
+        self.validate_packet_size()?;
         let group_count = self.groups.len();
         require!(
             (1..=MAX_GROUP_COUNT).contains(&group_count),
@@ -255,6 +259,8 @@ impl Directory {
         for &ReplyCascade { id, added_version } in &self.reply_cascades {
             require!(ids.insert(id), "reply cascade {id} is listed twice");
             require!(self.get_bucket_group(id).is_some(), "reply cascade {id} is not a cascade");
+            let is_large = self.get_cascade(id).is_some_and(Cascade::has_large_packets);
+            require!(!is_large, "reply cascade {id} has large packets");
             require!(
                 added_version <= version,
                 "reply cascade {id} has added_version {added_version}; the version is {version}"

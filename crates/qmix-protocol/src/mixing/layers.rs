@@ -86,21 +86,18 @@ pub fn merge_slices(layout: LayerLayout, mode: LayerMode, slice_outputs: &[Bytes
             (layout.get_packet_length(envelope_count - 1), None)
         }
         LayerMode::WideBlock { size, exit_bucket_count: None } => (size.mixed_length(), None),
-        LayerMode::WideBlock { exit_bucket_count, .. } => (BUCKET_ENTRY_BYTES, exit_bucket_count),
+        LayerMode::WideBlock { size, exit_bucket_count } => {
+            (size.entry_count() * BUCKET_ENTRY_BYTES, exit_bucket_count)
+        }
     };
     let packets = slice_outputs.iter().flat_map(|slice| slice.chunks_exact(packet_length));
-    // The exit sorts the entries of a large packet separately, so its output is like any other.
-    let (items_per_packet, chunk_item_count) = match (mode.get_packet_size(), bucket_count) {
-        (size, Some(_)) => (size.entry_count(), CHUNK_PACKET_COUNT),
-        (size, None) => (1, size.scale_count(CHUNK_PACKET_COUNT)),
-    };
-    let packet_count = (packets.clone().count() / items_per_packet) as u32;
+    let packet_count = packets.clone().count() as u32;
     let has_recipient = |entry: &&[u8]| {
         let bucket = get_entry_bucket(entry);
         bucket_count.is_none_or(|count| bucket < count || bucket == REPLY_BUCKET.0)
     };
     let chunks = sort_packets(packets.filter(has_recipient), |sorted| {
-        gather_chunks(sorted, chunk_item_count)
+        gather_chunks(sorted, mode.get_packet_size().scale_count(CHUNK_PACKET_COUNT))
     });
     (Blob { chunks }, packet_count)
 }

@@ -5,18 +5,22 @@ use std::sync::{Arc, OnceLock};
 
 use super::{CertifiedOpenSet, OpenSetCertificate};
 use crate::committee::Committee;
-use crate::directory::Directory;
+use crate::directory::{Cascade, Directory};
 use crate::ids::CascadeId;
 
 /// Builds each committee at its first use, and keeps its cache of verifications.
 #[derive(Debug)]
 pub struct EntryCommittees {
+    /// It lacks the cascades of large packets, which neither vote nor count toward a majority.
     pub directory: Arc<Directory>,
     committees: BTreeMap<CascadeId, OnceLock<Option<Committee>>>,
 }
 
 impl EntryCommittees {
-    pub fn new(directory: Arc<Directory>) -> Self {
+    pub fn new(mut directory: Arc<Directory>) -> Self {
+        if directory.cascades.iter().any(Cascade::has_large_packets) {
+            Arc::make_mut(&mut directory).cascades.retain(|item| !item.has_large_packets());
+        }
         let committees = directory.cascades.iter().map(|item| (item.id, OnceLock::new())).collect();
         Self { directory, committees }
     }

@@ -58,7 +58,8 @@ impl OpenSet {
     /// Returns the set with `sequence` 0, or `None` if `directory` has no reserve cascade.
     pub fn build_initial(directory: &Directory) -> Option<Self> {
         let list_ids = |state| {
-            let cascades = directory.cascades.iter().filter(move |item| item.state == state);
+            let cascades =
+                directory.iter_standard_cascades().filter(move |item| item.state == state);
             cascades.map(|cascade| cascade.id)
         };
         let mut cascades = Vec::from_iter(list_ids(CascadeState::Active));

@@ -2,6 +2,7 @@
 
 mod format_3;
 mod format_4;
+mod large_packets;
 mod unsigned_files;
 
 use qmix_crypto::{Digest, IdentitySecret, MailboxPublicKey};

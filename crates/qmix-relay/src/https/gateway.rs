@@ -11,6 +11,7 @@ use axum::{Extension, Router};
 use futures_util::future::join_all;
 use qmix_client::connection::{HealthList, HealthQuery};
 use qmix_client::stamp::CHALLENGE_PATH;
+use qmix_crypto::packet::PacketSize;
 use qmix_protocol::api::{
     Health, InclusionResponse, MemberStatus, Refusal, RefusalReason, Request, Response,
     SubmitResponse,
@@ -28,8 +29,8 @@ use crate::handle::{MemberHandle, RelayHandle};
 use crate::input_queue::RETRY_AFTER_MS;
 use crate::net::listener::EvictionLock;
 
-/// Exceeds the packet length of the longest supported cascade.
-const MAX_REQUEST_BYTES: usize = 8192;
+/// The server has charged a body to its memory budget before a route sees it.
+const MAX_REQUEST_BYTES: usize = PacketSize::MAX_BYTES;
 const ENTRY_GROUP: GroupIndex = GroupIndex(0);
 const NO_QUORUM: Refusal = Refusal {
     reason: RefusalReason::NoQuorum { group: ENTRY_GROUP },

@@ -92,7 +92,7 @@ const MAX_UPLOAD_BYTES: usize = 4 * MAX_DIRECTORY_BYTES;
 const MAX_HEADER_BYTES: usize = 8192;
 /// The cap on connections bounds the memory of shorter bodies. An HTTP/2 stream counts as this much.
 const MIN_CHARGED_BYTES: u64 = 16 << 10;
-/// The same for requests, whose buffer can have twice their length. A packet is shorter.
+/// The same for requests, whose buffer can have twice their length. A standard packet is shorter.
 const MIN_CHARGED_REQUEST_BYTES: usize = 4 << 10;
 /// Enough for the long polls of all newsrooms in one process.
 const MAX_STREAM_COUNT: u32 = 16_384;

@@ -278,7 +278,9 @@ impl Supervisor {
             report_source: Default::default(),
         });
         let directories = self.directory.subscribe();
-        if position.group == GroupIndex(0) {
+        if cascade.has_large_packets() {
+            // It is outside the open set.
+        } else if position.group == GroupIndex(0) {
             let path = self.services.disk.get_cascade_directory(cascade.id);
             member.scope.spawn_task(track_open_set(member.clone(), directories, path));
         } else if member.buckets.is_some() {

@@ -158,7 +158,7 @@ impl SealedTip {
         }
     }
 
-    /// Returns a bucket entry that every candidate would receive and open in `epoch`.
+    /// Returns the bucket entries for one packet, which every candidate would receive and open in `epoch`.
     pub fn select_entry(
         &self,
         view: &DirectoryView,
@@ -166,7 +166,8 @@ impl SealedTip {
     ) -> Result<Vec<u8>, SendError> {
         let candidates = self.find_candidates(view, epoch.min_directory_version)?;
         candidates.iter().try_for_each(|mailbox| epoch.check_mailbox(mailbox))?;
-        Ok(self.v2_entries[..BUCKET_ENTRY_BYTES].to_vec())
+        let entries = self.v2_entries.chunks(BUCKET_ENTRY_BYTES);
+        Ok(entries.take(epoch.packet_size.entry_count()).flatten().copied().collect())
     }
 }
 

@@ -2,14 +2,16 @@
 
 use std::fmt;
 
-use qmix_crypto::{MAX_LISTED_PART_BYTES, MAX_PART_BYTES, MAX_TIP_BYTES, TipId};
+use qmix_crypto::{
+    MAX_LISTED_PART_BYTES, MAX_PART_BYTES, MAX_TIP_BYTES, MailboxPublicKey, PartManifest, TipId,
+};
 use qmix_protocol::directory::fold_name;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
 
 use crate::{EntryName, InputError, Passphrase, Thread};
 
-/// The longest text, which travels in several parts.
+/// The longest text, which travels in several parts or in one large packet.
 pub const MAX_TEXT_BYTES: usize = 16 << 10;
 
 /// The random identifiers of a tip. A caller that chooses them can find the tip in any later run,
@@ -38,10 +40,38 @@ impl Tip {
     /// `id` must be random, and `body` must have 1 to 2,048 bytes.
     pub fn from_parts(id: TipId, mailbox: String, body: Vec<u8>) -> Result<Self, InputError> {
         let tip = Self { id, mailbox, body, thread: None };
+        tip.check_standard_length().map(|()| tip)
+    }
+
+    /// Like [`Self::from_parts`], for up to [`MAX_TEXT_BYTES`]. Without a scheduler, a tip that fails
+    /// [`Self::check_standard_length`] leaves only as one large packet.
+    pub fn from_long_parts(id: TipId, mailbox: String, body: Vec<u8>) -> Result<Self, InputError> {
+        let tip = Self { id, mailbox, body, thread: None };
         match tip.body.len() {
-            1..=MAX_TIP_BYTES => Ok(tip),
+            1..=MAX_TEXT_BYTES => Ok(tip),
             length => Err(InputError::TipLength { length }),
         }
+    }
+
+    /// Fails unless the tip fits into one standard packet.
+    pub fn check_standard_length(&self) -> Result<(), InputError> {
+        match self.body.len() {
+            length @ 1..=MAX_TIP_BYTES if self.is_long() => {
+                Err(InputError::ThreadTipLength { length })
+            }
+            1..=MAX_TIP_BYTES => Ok(()),
+            length => Err(InputError::TipLength { length }),
+        }
+    }
+
+    pub(crate) fn is_long(&self) -> bool {
+        self.count_parts() > 1
+    }
+
+    /// Returns the identifier under which the inbox shows the tip, if that is sent to `mailbox_key`.
+    pub fn compute_public_id(&self, mailbox_key: MailboxPublicKey) -> TipId {
+        let build_manifest = || PartManifest::new(mailbox_key, self.id, &self.split_body());
+        if self.is_long() { self.id.derive_public_id(Some(&build_manifest())) } else { self.id }
     }
 
     /// Fails if the text contains a reply passphrase, which is never meant for the newsroom.
@@ -82,12 +112,15 @@ impl Tip {
     }
 
     /// Lets the newsroom reply. That leaves 2,014 bytes for the body.
-    pub fn with_thread(mut self, thread: impl Into<Thread>) -> Result<Self, InputError> {
-        if self.body.len() > MAX_PART_BYTES {
-            return Err(InputError::ThreadTipLength { length: self.body.len() });
-        }
+    pub fn with_thread(self, thread: impl Into<Thread>) -> Result<Self, InputError> {
+        let tip = self.with_long_thread(thread);
+        tip.check_standard_length().map(|()| tip)
+    }
+
+    /// Like [`Self::with_thread`], for a tip that may need a large packet.
+    pub fn with_long_thread(mut self, thread: impl Into<Thread>) -> Self {
         self.thread = Some(thread.into());
-        Ok(self)
+        self
     }
 
     pub fn with_mailbox(mut self, mailbox: &str) -> Self {

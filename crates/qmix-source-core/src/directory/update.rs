@@ -28,7 +28,7 @@ impl Session {
             return;
         }
         let view = self.network.get_view();
-        let (mut ids, mut other_ids) = view.partition_cascades();
+        let (mut ids, mut other_ids) = view.partition_cascades(false);
         for ids in [&mut ids, &mut other_ids] {
             self.shuffle(ids);
             ids.truncate(MAX_RETRIED_CASCADE_COUNT);

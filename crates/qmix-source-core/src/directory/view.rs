@@ -97,11 +97,15 @@ impl DirectoryView {
         Ok(mailbox)
     }
 
-    /// Returns the active and reserve cascades, and the others.
-    pub fn partition_cascades(&self) -> (Vec<CascadeId>, Vec<CascadeId>) {
+    /// Iterates over the cascades of large packets, or over the standard ones.
+    fn iter_cascades(&self, is_large: bool) -> impl Iterator<Item = &Cascade> {
+        self.directory.cascades.iter().filter(move |item| item.has_large_packets() == is_large)
+    }
+
+    /// Returns the active and reserve cascades of one packet size, and the others.
+    pub fn partition_cascades(&self, is_large: bool) -> (Vec<CascadeId>, Vec<CascadeId>) {
         let list_ids = |is_in_use| {
-            let cascades = self.directory.cascades.iter();
-            cascades
+            self.iter_cascades(is_large)
                 .filter(|item| item.state.is_in_use() == is_in_use)
                 .map(|item| item.id)
                 .collect()
@@ -109,8 +113,8 @@ impl DirectoryView {
         (list_ids(true), list_ids(false))
     }
 
-    pub fn iter_draining_ids(&self) -> impl Iterator<Item = CascadeId> {
-        let cascades = self.directory.cascades.iter();
+    pub fn iter_draining_ids(&self, is_large: bool) -> impl Iterator<Item = CascadeId> {
+        let cascades = self.iter_cascades(is_large);
         cascades.filter(|cascade| cascade.state == CascadeState::Draining).map(|cascade| cascade.id)
     }
 
@@ -200,5 +204,9 @@ pub(crate) struct CascadeView {
 impl CascadeView {
     pub fn entry_committee(&self) -> &Arc<Committee> {
         &self.committees[0]
+    }
+
+    pub fn has_large_packets(&self) -> bool {
+        self.entry_committee().packet_size.is_large()
     }
 }

@@ -75,7 +75,8 @@ impl<'a> HealthCheck<'a> {
             EpochEvidence::Votes => cascade.entry_committee().fault_count() + 1,
             EpochEvidence::FastVotes => cascade.entry_committee().quorum_size(),
         };
-        let has_reserve = source.get_directory().has_reserve_cascade();
+        let has_reserve =
+            source.get_directory().has_reserve_cascade() && !cascade.has_large_packets();
         let has_nonces = evidence == EpochEvidence::SignedStatus
             || (has_reserve
                 && overload_policy != OverloadPolicy::UseStamps
@@ -237,7 +238,9 @@ impl<'a> HealthCheck<'a> {
 
     fn fail_check(&self) -> Step<'a> {
         let (failures, network) = (&self.failures, &self.source.network);
-        if failures.includes_honest_member(HealthFailure::is_authenticated_overload) {
+        if self.cascade.has_large_packets() {
+            // A small flood fills such a cascade, and must not slow a page's standard packets.
+        } else if failures.includes_honest_member(HealthFailure::is_authenticated_overload) {
             network.record_overload();
         } else if failures.includes_honest_member(HealthFailure::is_overload) {
             let members = failures.select_members(HealthFailure::is_overload);

@@ -2,7 +2,7 @@
 
 use qmix_crypto::{MailboxPublicKey, TipId};
 use qmix_protocol::CascadeId;
-use qmix_protocol::directory::MailboxState;
+use qmix_protocol::directory::{Cascade, MailboxState};
 
 use crate::content::sealed::SealedTip;
 use crate::source::{EntryStorage, Session};
@@ -21,6 +21,8 @@ pub struct Job<E> {
     pub(super) submission: Submission,
     /// The user has chosen to send the tip's remaining packets despite a [`crate::TracingRisk`].
     pub(super) accepts_tracing_risk: bool,
+    /// The tip has had its extra large packet, and so waits for a slot of either size.
+    pub(super) has_large_attempt: bool,
 }
 
 /// The output of [`SchedulerCore::start_job`], for [`crate::SchedulerEvent::JobFinished`].
@@ -40,17 +42,26 @@ impl<E> Job<E> {
             storage: EntryStorage::for_entry(keeps_text),
             submission,
             accepts_tracing_risk: false,
+            has_large_attempt: false,
         }
     }
 
-    /// Returns whether the next packet waits during a [`crate::TracingRisk`]. The outbox does not record
-    /// whether a tip is a follow-up, so each one of an earlier run may be. The first part of a long
-    /// tip waits too, since it cannot be taken back if the user then declines to send the others.
+    /// Returns whether the next standard packet waits during a [`crate::TracingRisk`]. The first part of a
+    /// long tip waits too, since it cannot be taken back if the user then declines to send the others.
     pub(super) fn is_held_by_risk(&self) -> bool {
-        let submission = &self.submission;
-        let may_be_follow_up = (submission.tip.as_ref())
-            .is_none_or(|tip| tip.thread.as_ref().is_some_and(|thread| thread.is_follow_up));
-        !self.accepts_tracing_risk && (may_be_follow_up || submission.count_parts().1 > 1)
+        !self.accepts_tracing_risk && (self.may_be_linked() || self.submission.count_parts().1 > 1)
+    }
+
+    /// Pages miss most batches of large packets, so a packet that is linked to another needs consent.
+    pub(super) fn may_use_large_packet(&self) -> bool {
+        self.submission.count_parts().1 > 1 && (self.accepts_tracing_risk || !self.may_be_linked())
+    }
+
+    /// The outbox does not record whether a tip is a follow-up, so each one of an earlier run may be.
+    fn may_be_linked(&self) -> bool {
+        self.submission.count_parts().0 > 0
+            || (self.submission.tip.as_ref())
+                .is_none_or(|tip| tip.thread.as_ref().is_some_and(|thread| thread.is_follow_up))
     }
 }
 
@@ -70,7 +81,14 @@ impl<E: Send + 'static> SchedulerCore<E> {
         mut job: Job<E>,
         preferred_cascade: Option<CascadeId>,
     ) -> Task<JobOutcome<E>> {
-        let is_holdable = job.submission.kind == ContentKind::Tip && job.is_held_by_risk();
+        if job.submission.kind == ContentKind::Cover {
+            let directory = self.source.get_directory();
+            let cascade = preferred_cascade.and_then(|id| directory.get_cascade(id));
+            job.submission.is_large = cascade.is_some_and(Cascade::has_large_packets);
+        }
+        let is_holdable = job.submission.kind == ContentKind::Tip
+            && !job.submission.is_large
+            && job.is_held_by_risk();
         job.submission.hold_mode = is_holdable.then_some(self.cover_mode);
         job.submission.preferred_cascade = preferred_cascade;
         self.source.start_task(rng, job.storage, async |session| {

@@ -7,6 +7,7 @@
 
 mod intake;
 pub mod jobs;
+mod large_packets;
 pub mod pacing;
 mod queues;
 mod slots;
@@ -97,12 +98,13 @@ impl<E: Clone> SchedulerCore<E> {
     pub fn new(rng: BoxedRng, source: SourceCore, cover_mode: CoverMode) -> Self {
         let tracks_congestion = cover_mode != CoverMode::Off;
         let source = SourceCore { tracks_congestion, ..source };
-        let pacing = Pacing::select(cover_mode, &source);
+        let mut queues = JobQueues::new(Pacing::select(cover_mode, &source));
+        queues.takes_large_packets = source.get_directory().takes_large_packets();
         Self {
             source,
             cover_mode,
             rng,
-            queues: JobQueues::new(pacing),
+            queues,
             actions: VecDeque::new(),
             has_new_tip: false,
             was_last_slot_retry: false,
@@ -119,6 +121,7 @@ impl<E: Clone> SchedulerCore<E> {
     /// Call [`Self::poll_action`] until it returns `None`, and then [`Self::poll_timeout`], after each
     /// event and after each other method that takes `&mut self`.
     pub fn handle_event(&mut self, now: Time, event: SchedulerEvent<E>) {
+        self.queues.takes_large_packets = self.source.get_directory().takes_large_packets();
         match event {
             SchedulerEvent::Start => self.schedule_first_slot(now),
             SchedulerEvent::Timeout => self.handle_timeout(now),
@@ -145,7 +148,8 @@ impl<E: Clone> SchedulerCore<E> {
     /// Returns the time at which the scheduler needs [`SchedulerEvent::Timeout`]. It may have passed.
     pub fn poll_timeout(&self) -> Option<Time> {
         let slot_time = self.queues.next_slot_time?;
-        Some(if self.is_tip_due() { Time::default() } else { slot_time })
+        let time = if self.is_tip_due() { Time::default() } else { slot_time };
+        Some(self.get_large_timeout().map_or(time, |large_time| large_time.min(time)))
     }
 
     pub fn get_status(&self, now: Time) -> SchedulerStatus {
@@ -238,6 +242,8 @@ impl<E: Clone> SchedulerCore<E> {
                 }
                 self.has_new_tip = true;
             }
+            // Short tips can still leave.
+            Some(SendError::Refused(_)) if job.submission.is_large => {}
             Some(SendError::Refused(error)) if !error.depends_on_recipient() => {
                 queues.status.refusal = Some(error.to_plain_text());
             }

@@ -65,7 +65,7 @@ impl Pacing {
     /// adding one with default parameters does not overload a large network.
     pub(crate) fn select(mode: CoverMode, source: &SourceCore) -> Option<Self> {
         let (directory, has_proxy) = (source.get_directory(), source.has_proxy);
-        let pacing = (directory.cascades.iter())
+        let pacing = (directory.iter_standard_cascades())
             .map(|cascade| (cascade.state, Self::new(&cascade.parameters, has_proxy)))
             .max_by_key(|(state, pacing)| (state.is_in_use(), pacing.base_interval))
             .map_or_else(|| Self::new(&Parameters::default(), has_proxy), |(_, pacing)| pacing);
@@ -102,6 +102,12 @@ impl Pacing {
 
     pub fn get_slot_interval(&self) -> Duration {
         self.base_interval.mul_f64(self.overload_factor)
+    }
+
+    /// Returns the interval as a multiple of the default one. A proxy's shorter interval does not lower it.
+    pub(crate) fn compute_slowdown(&self) -> f64 {
+        let default_interval = Duration::from_millis(Parameters::default().page_interval_ms.into());
+        self.tip_delay_unit.div_duration_f64(default_interval) * self.overload_factor
     }
 
     pub fn draw_slot_delay(&self, rng: &mut impl Rng) -> Duration {

@@ -8,8 +8,8 @@ use qmix_protocol::{CascadeId, Time};
 
 use crate::submission::PostGate;
 use crate::{
-    ContentKind, EntryName, Job, Pacing, ProxyRequirement, SchedulerStatus, SendError, SlotContent,
-    Submission, TipState, TipStatus,
+    ContentKind, EntryName, Job, Pacing, Packet, ProxyRequirement, SchedulerStatus, SendError,
+    SlotContent, Submission, TipState, TipStatus,
 };
 
 /// Each claim holds an open file, so further cover waits without one. Dropping it instead would show
@@ -48,6 +48,9 @@ pub(super) struct JobQueues<E> {
     pub next_slot_time: Option<Time>,
     /// Earlier slots take no tip from `queued`.
     pub next_tip_time: Option<Time>,
+    /// `None` without large cover.
+    pub next_large_slot_time: Option<Time>,
+    pub takes_large_packets: bool,
     pub status: SchedulerStatus,
 }
 
@@ -64,6 +67,8 @@ impl<E: Clone> JobQueues<E> {
             pacing,
             next_slot_time: None,
             next_tip_time: None,
+            next_large_slot_time: None,
+            takes_large_packets: false,
             status: SchedulerStatus::default(),
         }
     }
@@ -76,7 +81,9 @@ impl<E: Clone> JobQueues<E> {
         }
         let has_packet =
             job.submission.get_packet().is_some() || job.submission.has_abandoned_packet;
+        let is_large = self.uses_large_packet(job);
         if let Some(status) = self.status.tips.iter_mut().find(|status| status.id == job.id) {
+            status.is_large = is_large;
             (status.state, status.progress, status.has_packet) = (state, progress, has_packet);
         } else {
             let (id, mailbox) = (job.id, job.mailbox.clone());
@@ -90,6 +97,7 @@ impl<E: Clone> JobQueues<E> {
                 mailbox,
                 kind,
                 progress,
+                is_large,
                 has_packet,
                 is_unreported,
                 state,
@@ -125,13 +133,16 @@ impl<E: Clone> JobQueues<E> {
 
     pub fn build_status(&self, now: Time) -> SchedulerStatus {
         let mut status = self.status.clone();
+        status.takes_large_packets = self.takes_large_packets;
         for tip in &mut status.tips {
-            let mut due_jobs = self.queued.iter().filter(|job| !self.is_held(job));
+            let queued_job = self.queued.iter().find(|job| job.id == tip.id);
+            tip.is_large = queued_job.map_or(tip.is_large, |job| self.uses_large_packet(job));
+            let mut due_jobs = self.queued.iter().filter(|job| self.needs_standard_slot(job));
             tip.queue_index = due_jobs.position(|job| job.id == tip.id);
             if self.running.iter().any(|item| item.id == tip.id && item.post_gate.is_posted()) {
                 tip.state = TipState::Pending;
             } else if let Some(risk) = self.status.tracing_risk
-                && self.queued.iter().any(|job| job.id == tip.id && job.is_held_by_risk())
+                && queued_job.is_some_and(|job| self.is_held(job))
             {
                 tip.state = TipState::Traceable(risk);
             }
@@ -149,17 +160,33 @@ impl<E: Clone> JobQueues<E> {
     }
 
     pub fn is_held(&self, job: &Job<E>) -> bool {
-        self.status.tracing_risk.is_some() && job.is_held_by_risk()
+        self.status.tracing_risk.is_some() && job.is_held_by_risk() && !self.uses_large_packet(job)
+    }
+
+    /// Returns whether the packet of the tip `job` is large, or its next one will be.
+    pub fn uses_large_packet(&self, job: &Job<E>) -> bool {
+        let is_due =
+            self.takes_large_packets && job.may_use_large_packet() && !job.has_large_attempt;
+        job.submission.get_packet().map_or(is_due, Packet::is_large)
+    }
+
+    fn needs_standard_slot(&self, job: &Job<E>) -> bool {
+        !self.is_held(job) && !self.uses_large_packet(job)
     }
 
     /// Removes the first queued tip that may take a slot now.
     pub fn take_due_tip(&mut self, now: Time) -> Option<Job<E>> {
-        let index = self.queued.iter().position(|job| !self.is_held(job))?;
+        let index = self.queued.iter().position(|job| self.needs_standard_slot(job))?;
         (self.next_tip_time <= Some(now)).then(|| self.queued.remove(index))?
     }
 
     /// Records that `job` has a slot. A tip without a packet can be discarded until it is posted.
     pub fn start_job(&mut self, now: Time, job: &mut Job<E>) {
+        job.submission.is_large = self.uses_large_packet(job);
+        job.has_large_attempt |= job.submission.is_large;
+        if let Some(status) = self.status.tips.iter_mut().find(|status| status.id == job.id) {
+            status.is_large = job.submission.is_large;
+        }
         let Job { id, entry, submission, .. } = job;
         if submission.kind != ContentKind::Cover && submission.get_packet().is_none() {
             submission.post_gate = PostGate::default();

@@ -56,6 +56,7 @@ impl<E: Clone> SchedulerCore<E> {
 
     pub(super) fn handle_timeout(&mut self, now: Time) {
         let Some(slot_time) = self.queues.next_slot_time else { return };
+        self.send_large_packets(now);
         if slot_time <= now {
             let was_interval_unknown = self.was_interval_unknown;
             self.schedule_slot(now);
@@ -77,6 +78,7 @@ impl<E: Clone> SchedulerCore<E> {
         }
         let interval = queues.pacing.map_or(RETRY_INTERVAL, |pacing| pacing.get_slot_interval());
         queues.next_slot_time = Some(now + interval.mul_f64(self.rng.random()));
+        self.schedule_large_slot(now);
     }
 
     fn schedule_slot(&mut self, now: Time) {
@@ -95,6 +97,7 @@ impl<E: Clone> SchedulerCore<E> {
             None => RETRY_INTERVAL.mul_f64(self.rng.random_range(0.0..2.0)),
         };
         self.queues.next_slot_time = Some(now + delay);
+        self.schedule_large_slot(now);
     }
 
     /// With another `cover_mode` than `Directory`, the user has chosen the interval.

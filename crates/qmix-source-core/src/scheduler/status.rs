@@ -48,6 +48,8 @@ pub struct TipStatus {
     pub kind: ContentKind,
     /// The index of the part that is being sent, and the number of parts.
     pub progress: (usize, usize),
+    /// All remaining parts leave in one large packet.
+    pub is_large: bool,
     /// A packet of the current part may have been posted.
     pub has_packet: bool,
     /// The outbox keeps a record of the saved tip, for the command that stored it.
@@ -66,6 +68,10 @@ pub struct SchedulerStatus {
     /// The estimated times until the next packet of a tip, and between two such packets.
     pub next_tip_seconds: Option<f64>,
     pub tip_interval_seconds: Option<f64>,
+    /// The mean time between two large cover packets. `None` without those.
+    pub large_interval_seconds: Option<f64>,
+    /// The network has an active cascade of large packets.
+    pub takes_large_packets: bool,
     /// The interval is longer than configured, because of an overload.
     pub is_slowed: bool,
     /// While there is one, long tips and follow-ups wait.

@@ -50,13 +50,16 @@ impl TracingRisk {
 }
 
 /// Returns the cascades of the open set, or the active ones if the source knows of none.
-fn list_open_cascades<'a>(source: &SourceCore, directory: &'a Directory) -> Vec<&'a Cascade> {
+pub(super) fn list_open_cascades<'a>(
+    source: &SourceCore,
+    directory: &'a Directory,
+) -> Vec<&'a Cascade> {
     let open_set = source.get_open_set();
     let is_open = |cascade: &&Cascade| match &open_set {
         Some(set) => set.cascades.contains(&cascade.id),
         None => cascade.state == CascadeState::Active,
     };
-    directory.cascades.iter().filter(is_open).collect()
+    directory.iter_standard_cascades().filter(is_open).collect()
 }
 
 /// Returns the cascades to each of which a slot sends one packet, so that the page is in all their

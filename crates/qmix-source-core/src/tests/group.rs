@@ -88,6 +88,10 @@ pub struct Group {
 
 impl Group {
     pub fn new(id: CascadeId, faults: &[Behavior]) -> Self {
+        Self::with_parameters(id, faults, Parameters::default())
+    }
+
+    pub fn with_parameters(id: CascadeId, faults: &[Behavior], parameters: Parameters) -> Self {
         let describe_relay = |(index, secret): (u8, &Arc<IdentitySecret>)| RelayDescriptor {
             name: index.to_string(),
             identity: secret.get_public(),
@@ -98,7 +102,7 @@ impl Group {
         let cascade = Cascade {
             id,
             state: CascadeState::Active,
-            parameters: Parameters::default(),
+            parameters,
             groups: vec![(0..).zip(&*SECRETS).map(describe_relay).collect()],
         };
         let committee = cascade.build_committees(NETWORK).unwrap().remove(0);

@@ -3,6 +3,7 @@
 mod directory_download;
 mod driver;
 mod group;
+mod large_packets;
 mod open_set;
 mod priorities;
 mod replies;

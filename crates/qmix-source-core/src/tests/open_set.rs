@@ -14,7 +14,8 @@ pub type ChoiceDriver = Driver<Result<(Arc<VerifiedEpoch>, bool), RefusalError>>
 fn start_choice(driver: &mut ChoiceDriver) {
     let rng = driver.create_rng();
     driver.add_task(driver.source.start_task(rng, EntryStorage::None, async |session| {
-        let (_, admission) = session.choose_cascade(None, EpochEvidence::SignedStatus).await?;
+        let (_, admission) =
+            session.choose_cascade(None, EpochEvidence::SignedStatus, false).await?;
         Ok((admission.epoch, admission.route.needs_stamps))
     }));
 }

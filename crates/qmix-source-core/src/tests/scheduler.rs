@@ -10,14 +10,14 @@ use super::driver::Driver;
 use super::group::{Behavior, MAILBOX};
 use crate::{
     CoverMode, Job, JobOutcome, SchedulerAction, SchedulerCore, SchedulerEvent, SlotContent,
-    SourceCore, Submission, TipState, TracingRisk,
+    SourceCore, Submission, Thread, TipState, TracingRisk,
 };
 
-const TIP_ID: TipId = TipId([1; 16]);
+pub const TIP_ID: TipId = TipId([1; 16]);
 
-struct Page {
-    driver: Driver<JobOutcome<()>>,
-    core: SchedulerCore<()>,
+pub struct Page {
+    pub driver: Driver<JobOutcome<()>>,
+    pub core: SchedulerCore<()>,
     /// The start of each packet's task, and whether its content had waited in the scheduler.
     packets: Vec<(Time, bool)>,
 }
@@ -27,23 +27,27 @@ impl Page {
         Self::open_with(Driver::new(0, &[]), cover_mode)
     }
 
-    fn open_with(mut driver: Driver<JobOutcome<()>>, cover_mode: CoverMode) -> Self {
+    pub fn open_with(mut driver: Driver<JobOutcome<()>>, cover_mode: CoverMode) -> Self {
         let mut core = SchedulerCore::new(driver.create_rng(), driver.source.clone(), cover_mode);
         core.handle_event(driver.now, SchedulerEvent::Start);
         Self { driver, core, packets: Vec::new() }
     }
 
-    fn add_tip(&mut self, text_bytes: usize) {
+    pub fn add_tip(&mut self, text_bytes: usize) {
+        self.add_thread_tip(text_bytes, None);
+    }
+
+    pub fn add_thread_tip(&mut self, text_bytes: usize, thread: Option<Thread>) {
         let (rng, source) = (&mut self.driver.create_rng(), &self.driver.source);
         let tip =
-            source.create_long_tip(TIP_ID, MAILBOX.into(), "a".repeat(text_bytes), None, true);
+            source.create_long_tip(TIP_ID, MAILBOX.into(), "a".repeat(text_bytes), thread, true);
         let mut submission = self.core.create_submission(tip.unwrap(), true, &[]);
         source.prepare_for_storage(rng, &mut submission, true).unwrap();
         let job = Job::new((), [1; 16], true, submission);
         self.core.handle_event(self.driver.now, SchedulerEvent::TipStored(job));
     }
 
-    fn run_for(&mut self, milliseconds: u64) {
+    pub fn run_for(&mut self, milliseconds: u64) {
         let end_time = self.driver.now + Duration::from_millis(milliseconds);
         while self.driver.now < end_time {
             let outcome = self.driver.run_until(self.core.poll_timeout().unwrap().min(end_time));
@@ -71,7 +75,7 @@ impl Page {
         self.driver.iter_groups_mut().map(|group| group.included.len()).collect()
     }
 
-    fn get_tip_state(&self) -> TipState {
+    pub fn get_tip_state(&self) -> TipState {
         self.core.get_status(self.driver.now).tips[0].state.clone()
     }
 

@@ -65,7 +65,20 @@ function getByteLimit() {
   return Math.max(MAX_PART_BYTES, ...new Set(limits));
 }
 
+/** With rarer large cover, a visit of 10 minutes has under two such packets, so one more stands out. */
+const MAX_HIDING_INTERVAL_SECONDS = 300;
+
+function describeLargePacket(packetLimit) {
+  const seconds = latestStatus.large_interval_seconds;
+  const isHidden = seconds !== null && seconds <= MAX_HIDING_INTERVAL_SECONDS;
+  return "This tip leaves at once as one large packet, and arrives within two minutes. It hides only among those who upload " +
+    "a large packet in the same half minute, who may be few. " +
+    (isHidden ? "" : "Someone who watches your connection can see that you probably sent a tip, and when. ") +
+    `Use Tor, or stay within ${formatNumber(packetLimit)} bytes.`;
+}
+
 function describeLongTip(byteCount, packetLimit) {
+  if (latestStatus.takes_large_packets && !isFollowUp()) return describeLargePacket(packetLimit);
   const partCount = Math.ceil(byteCount / MAX_LISTED_PART_BYTES);
   const risk = TRACING_RISKS[latestStatus.tracing_risk];
   const schedule = risk

@@ -61,10 +61,10 @@ export async function pollStatus() {
   setTimeout(pollStatus, POLL_INTERVAL_MS);
 }
 
-function describeProblems({ refusal, tracing_risk, proxy_tip_count, locked_tip_count, unreported_tip_count, outbox_errors }) {
+function describeProblems({ refusal, tracing_risk, takes_large_packets, proxy_tip_count, locked_tip_count, unreported_tip_count, outbox_errors }) {
   return [
     refusal && `Tips cannot leave right now: ${refusal}.`,
-    tracing_risk && `A long tip or a follow-up is easier to trace now, because ${TRACING_RISKS[tracing_risk].cause}. ` +
+    tracing_risk && `${takes_large_packets ? "A" : "A long tip or a"} follow-up is easier to trace now, because ${TRACING_RISKS[tracing_risk].cause}. ` +
       `${PROGRAM_CAPITALIZED} holds them back unless you choose to send them.`,
     proxy_tip_count > 0 && `The Tor edition of the program has ${formatCount(proxy_tip_count, "unsent tip")} on this computer. ` +
       "This edition does not use Tor, so start that one to continue.",

@@ -35,7 +35,7 @@ const TIP_STATES = {
   },
   saved: {
     label: "Saved", style: "success",
-    explain: (tip) => "The network has confirmed it and will deliver it once, usually within a minute." +
+    explain: (tip) => "The network has confirmed it and will deliver it once, " + (tip.is_large ? "within two minutes." : "usually within a minute.") +
       (tip.is_unreported ? "" : " It is no longer on this computer."),
   },
   failed: {
@@ -95,7 +95,8 @@ const isActive = (tip) => isWaiting(tip) || tip.state === "pending";
 /** A queued tip of one part can skip a wait of more than `MAX_SHORT_WAIT_SECONDS` for its slot. */
 const selectTipState = ({ state, queue_index, progress }) => TIP_STATES[state === "queued" && queue_index !== null && progress[1] === 1 &&
   latestStatus.next_slot_seconds > MAX_SHORT_WAIT_SECONDS ? "queued_long" : state];
-const countUnsavedParts = ({ progress: [partIndex, partCount] }) => partCount - partIndex;
+/** A large packet takes no slot. */
+const countUnsavedParts = ({ is_large, progress: [partIndex, partCount] }) => is_large ? 0 : partCount - partIndex;
 
 export const listActiveTips = () => latestStatus?.tips.filter(isActive) ?? [];
 export const hasUndecidedTip = () => latestStatus?.tips.some(({ state }) => TIP_STATES[state].confirm) ?? false;
@@ -132,7 +133,7 @@ function describeLostPassphrase(tip) {
 function describeTip(tip) {
   const [partIndex, partCount] = tip.progress;
   const explanation = selectTipState(tip).explain(tip);
-  if (partCount === 1 || ["saved", "partly_sent", "ended", "elsewhere"].includes(tip.state)) return explanation;
+  if (partCount === 1 || tip.is_large || ["saved", "partly_sent", "ended", "elsewhere"].includes(tip.state)) return explanation;
   // The active tips take the slots in rotation.
   const [activeTips, unsavedCount] = [listActiveTips(), countUnsavedParts(tip)];
   const slotCount = activeTips.reduce((sum, other) => sum + Math.min(countUnsavedParts(other), unsavedCount), 0);
@@ -163,12 +164,12 @@ async function changeTip(event, method, path, body) {
 }
 
 /** The program refuses if more parts are saved than `tip` shows. */
-async function discardTip(event, { id, entry_name, number, progress: [savedCount, partCount], has_packet }) {
+async function discardTip(event, { id, entry_name, number, is_large, progress: [savedCount, partCount], has_packet }) {
   if (!(await changeTip(event, "DELETE", `${id}?saved_part_count=${savedCount}`))) return;
   knownTips.delete(entry_name);
   const arrivals = [
     savedCount > 0 && `The newsroom gets ${savedCount} of its ${partCount} parts, which had already left.`,
-    has_packet && `${partCount > 1 ? `Part ${savedCount + 1}` : "It"} had been sent without a confirmation, and may have arrived.`,
+    has_packet && `${partCount > 1 && !is_large ? `Part ${savedCount + 1}` : "It"} had been sent without a confirmation, and may have arrived.`,
   ].filter(Boolean);
   if (arrivals.length === 0) closePassphrase(entry_name);
   const result = arrivals.join(" ") || "Nothing of it has left. If it had a new passphrase, that gets no answer.";

@@ -172,6 +172,10 @@ fn describe_cascade(cascade: &Cascade) -> Vec<String> {
         toml::Table::try_from(parameters).expect("parameters are integers")
     };
     let mut defaults = Parameters::default();
+    if cascade.has_large_packets() {
+        defaults = defaults.with_large_packets(cascade.parameters.packet_bytes);
+        lines[0] += &format!(", large packets of {} bytes", defaults.packet_bytes);
+    }
     if let Ok((rate, _)) = derive_rate(cascade) {
         defaults.admission_rate = rate;
     }

@@ -52,6 +52,10 @@ struct UpArguments {
     /// The last this many cascades are in reserve, and open as the load requires [default: 0].
     #[arg(long)]
     reserve_cascades: Option<u32>,
+    /// Adds a cascade for each packet size, which takes a long tip as one packet [default: none].
+    #[arg(long, value_name = "BYTES[,BYTES]", value_delimiter = ',')]
+    #[arg(value_parser = Parameters::parse_large_packet_bytes)]
+    large_packets: Option<Vec<u32>>,
     /// The number of groups in each cascade [default: 3].
     #[arg(long, value_parser = value_parser!(u8).range(1..))]
     groups: Option<u8>,
@@ -134,6 +138,10 @@ impl UpArguments {
         let apply_options = |spec: &NetworkSpec| NetworkSpec {
             cascade_count: self.cascades.unwrap_or(spec.cascade_count),
             reserve_count: self.reserve_cascades.unwrap_or(spec.reserve_count),
+            large_packet_bytes: self
+                .large_packets
+                .clone()
+                .unwrap_or(spec.large_packet_bytes.clone()),
             group_count: self.groups.unwrap_or(spec.group_count),
             mailbox_count: self.mailboxes.unwrap_or(spec.mailbox_count),
             links: self.delay_ms.clone().or(spec.links.clone()),
@@ -177,12 +185,15 @@ fn format_options(spec: &NetworkSpec) -> String {
     let [min_delay, max_delay] = spec.links.clone().unwrap_or_default().delay_ms;
     format!(
         "--cascades {} --groups {} --mailboxes {} --delay-ms {min_delay}-{max_delay} \
-         --epoch-seconds {} --reserve-cascades {}",
+         --epoch-seconds {} --reserve-cascades {}{}",
         spec.cascade_count,
         spec.group_count,
         spec.mailbox_count,
         spec.parameters.epoch_seconds,
-        spec.reserve_count
+        spec.reserve_count,
+        String::from_iter(
+            spec.large_packet_bytes.iter().map(|bytes| format!(" --large-packets {bytes}"))
+        )
     )
 }
 

@@ -73,6 +73,9 @@ pub struct NetworkSpec {
     /// The last this many cascades are in reserve.
     #[serde(default)]
     pub reserve_count: u32,
+    /// The `packet_bytes` of each cascade of large packets. These follow the `cascade_count` others.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub large_packet_bytes: Vec<u32>,
     pub group_count: u8,
     pub group_size: u8,
     pub mailbox_count: u32,
@@ -128,6 +131,7 @@ impl NetworkSpec {
             seed: Digest(rand::random()),
             cascade_count: 1,
             reserve_count: 0,
+            large_packet_bytes: Vec::new(),
             group_count: 3,
             group_size: 7,
             mailbox_count: 16,
@@ -138,9 +142,21 @@ impl NetworkSpec {
         }
     }
 
+    fn count_cascades(&self) -> u32 {
+        self.cascade_count + self.large_packet_bytes.len() as u32
+    }
+
+    fn build_parameters(&self, cascade: u32) -> Parameters {
+        let parameters = self.parameters.clone();
+        match cascade.checked_sub(self.cascade_count) {
+            Some(index) => parameters.with_large_packets(self.large_packet_bytes[index as usize]),
+            None => parameters,
+        }
+    }
+
     /// Returns the relays in ascending order.
     pub fn list_relays(&self) -> Vec<RelayId> {
-        let groups = (0..self.cascade_count)
+        let groups = (0..self.count_cascades())
             .flat_map(|cascade| (0..self.group_count).map(move |group| (cascade, group)));
         groups.flat_map(|(cascade, group)| self.list_members(cascade, group)).collect()
     }
@@ -185,11 +201,13 @@ impl NetworkSpec {
         };
         let build_cascade = |cascade| Cascade {
             id: CascadeId(cascade),
-            state: match self.cascade_count - cascade <= self.reserve_count {
+            state: match (1..=self.reserve_count)
+                .contains(&self.cascade_count.saturating_sub(cascade))
+            {
                 true => CascadeState::Reserve,
                 false => CascadeState::Active,
             },
-            parameters: self.parameters.clone(),
+            parameters: self.build_parameters(cascade),
             groups: (0..self.group_count)
                 .map(|group| self.list_members(cascade, group).map(describe_relay).collect())
                 .collect(),
@@ -210,7 +228,7 @@ impl NetworkSpec {
         let mut directory = Directory {
             network: self.build_authorities().network,
             version: 1,
-            cascades: (0..self.cascade_count).into_par_iter().map(build_cascade).collect(),
+            cascades: (0..self.count_cascades()).into_par_iter().map(build_cascade).collect(),
             bucket_count: self.mailbox_count.div_ceil(MAILBOXES_PER_BUCKET),
             mailboxes: (0..self.mailbox_count).into_par_iter().map(build_mailbox).collect(),
             ..Directory::default()
@@ -302,7 +320,7 @@ impl NetworkSpec {
     /// that port until this process exits, even while the relays are down.
     pub fn reserve_ports(&self) -> Result<u16> {
         let port_count = 2
-            * self.cascade_count as usize
+            * self.count_cascades() as usize
             * usize::from(self.group_count)
             * usize::from(self.group_size);
         let bind_udp = |port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port));

@@ -8,6 +8,7 @@ mod bridges;
 mod buckets;
 mod fixture;
 mod key_retirement;
+mod large_packets;
 mod layer_order;
 mod live_network;
 mod mailboxes;

@@ -16,7 +16,7 @@ use qmix_protocol::{BatchNumber, Epoch, MemberIndex, Time};
 use crate::simulator::deployment::{Deployment, build_seal_context};
 use crate::simulator::node::Node;
 use crate::simulator::plan::Plan;
-use crate::simulator::sources::build_tip_body;
+use crate::simulator::sources::{build_long_tip_body, build_tip_body};
 
 /// The promised time from receipt to mailbox on working links.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -157,7 +157,16 @@ impl Deliveries {
             let output = output.to_slices().concat();
             let entries = output.chunks(BUCKET_ENTRY_BYTES);
             let bucket = Vec::from_iter(entries.filter(|entry| get_entry_bucket(entry) == 0));
-            let tips = open_entries(&self.mailbox, &build_seal_context(epoch), &bucket.concat());
+            let parts = open_entries(&self.mailbox, &build_seal_context(epoch), &bucket.concat());
+            // The parts of a large packet are adjacent.
+            let tips =
+                parts.chunk_by(|left, right| left.0 == right.0 && left.1 != right.1).map(|parts| {
+                    (
+                        parts[0].0,
+                        Vec::from_iter(parts.iter().flat_map(|part| part.1.iter().copied())),
+                    )
+                });
+            let tips = Vec::from_iter(tips);
             let (packet_count, min_batch_size) = (statement.packet_count, self.min_batch_size);
             ensure!(
                 packet_count >= tips.len() as u32 + min_batch_size,
@@ -167,7 +176,8 @@ impl Deliveries {
             );
             for (tip_id, body) in tips {
                 self.update_tip(tip_id, |tip| {
-                    ensure!(body == build_tip_body(tip_id), "it arrived modified");
+                    let bodies = [build_tip_body(tip_id), build_long_tip_body(tip_id)];
+                    ensure!(bodies.contains(&body), "it arrived modified");
                     let previous = tip.delivery.replace(Delivery { batch, epoch, time: now });
                     ensure!(previous.is_none(), "it arrived again in batch {batch}");
                     Ok(())

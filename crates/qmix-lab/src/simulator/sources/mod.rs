@@ -24,3 +24,8 @@ pub fn build_tip_body(tip_id: TipId) -> Vec<u8> {
 pub fn build_tip_id(source_index: usize) -> TipId {
     TipId((source_index as u128 + 1).to_le_bytes())
 }
+
+/// Returns a body of two parts, which the source core sends as one large packet.
+pub fn build_long_tip_body(tip_id: TipId) -> Vec<u8> {
+    build_tip_body(tip_id).into_iter().cycle().take(3000).collect()
+}

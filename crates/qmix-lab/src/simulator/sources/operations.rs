@@ -18,7 +18,7 @@ use qmix_source_core::{
 };
 use rand::SeedableRng;
 
-use super::{build_tip_body, build_tip_id};
+use super::{build_long_tip_body, build_tip_body, build_tip_id};
 use crate::simulator::Random;
 use crate::simulator::deployment::{CASCADE, MAILBOX_NAME};
 use crate::simulator::node::{Node, NodeIndex};
@@ -31,7 +31,9 @@ pub fn start_submission(
     source_index: usize,
 ) -> Result<Task<Result<Saved, SendError>>> {
     let id = build_tip_id(source_index);
-    let tip = Tip::from_parts(id, MAILBOX_NAME.into(), build_tip_body(id))?;
+    let is_large = world.plan.parameters.get_packet_size().is_large();
+    let body = if is_large { build_long_tip_body(id) } else { build_tip_body(id) };
+    let tip = Tip::from_long_parts(id, MAILBOX_NAME.into(), body)?;
     world.checker.deliveries.observe_tip(id);
     let rng = Box::new(Random::from_rng(&mut world.rng));
     Ok(core.start_submission(rng, Submission::from_tip(tip)))

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use qmix_crypto::packet::{SelectorRanges, encode_body, wrap_packets};
-use qmix_crypto::{EnvelopeKeys, hash_packet, seal_tip};
+use qmix_crypto::packet::{SelectorRanges, encode_bodies, wrap_packets};
+use qmix_crypto::{EnvelopeKeys, hash_packet, seal_cover, seal_tip};
 use qmix_protocol::api::{
     InclusionQuery, InclusionResponse, Receipt, ReceiptStatement, Request, Response, SubmitResponse,
 };
@@ -51,8 +51,14 @@ impl Packet {
             (build_seal_context(epoch), world.deployment.mailbox.get_public());
         let entry = seal_tip(rng, &context, 0, &recipient, tip_id, &build_tip_body(tip_id));
         let entry = entry.expect("the tip is short and the key is valid");
+        // In a large packet, the tip is the last entry, and only the first one's bucket counts.
+        let mut entries = Vec::new();
+        for _ in 1..world.plan.parameters.get_packet_size().entry_count() {
+            entries.extend(seal_cover(rng, &context, 0));
+        }
+        entries.extend(entry);
         let encode_entry = |rng: &mut Random| {
-            encode_body(rng, SelectorRanges::new(bucket_count), &entry)
+            encode_bodies(rng, SelectorRanges::new(bucket_count), &entries)
                 .expect("the entry is sealed, and bucket 0 exists")
         };
         let wrap_body =

@@ -65,7 +65,13 @@ pub struct CascadeArguments {
 #[derive(Debug, clap::Subcommand)]
 pub enum CascadeCommand {
     /// Add standby cascades
-    Add(CascadeArguments),
+    Add {
+        /// Give them packets of at most this size, each of which holds a whole long tip
+        #[arg(long, value_name = "BYTES", value_parser = Parameters::parse_large_packet_bytes)]
+        large_packets: Option<u32>,
+        #[command(flatten)]
+        cascades: CascadeArguments,
+    },
     /// Let sources choose a cascade at any load
     Activate { id: u32 },
     /// Let the network open and close cascades as its load requires
@@ -88,9 +94,12 @@ pub enum CascadeCommand {
         /// [default: the rate that the bandwidth of its slowest member allows]
         rate: Option<u32>,
     },
-    /// Change the time between two packets of an open source page, in every cascade
+    /// Change the time between two packets of an open source page, in every standard cascade
     SetPageInterval {
         milliseconds: u32,
+        /// Change the mean time between two large cover packets instead
+        #[arg(long)]
+        large_packets: bool,
         /// Change it for the pages that connect through Tor or another proxy
         #[arg(long)]
         proxy: bool,
@@ -130,7 +139,7 @@ impl Command {
         let mut advice = Vec::new();
         match self {
             Self::Build { newsrooms, buckets, reserve_cascades, cascades } => {
-                advice.extend(cascades.add_cascades(&mut draft, CascadeState::Active)?);
+                advice.extend(cascades.add_cascades(&mut draft, CascadeState::Active, None)?);
                 let cascades = &mut draft.directory.cascades;
                 ensure!(
                     reserve_cascades < cascades.len(),
@@ -154,7 +163,11 @@ impl Command {
             Self::Cascade(command) => advice.extend(command.apply(workspace, &mut draft).await?),
             Self::Member(command) => advice.extend(command.apply(&mut draft)?),
         }
-        if draft.directory.cascades.iter().all(|cascade| cascade.state != CascadeState::Active) {
+        if draft
+            .directory
+            .iter_standard_cascades()
+            .all(|cascade| cascade.state != CascadeState::Active)
+        {
             let effect = match draft.directory.has_reserve_cascade() {
                 true => "newsrooms cannot reply, and sources of release 0.4 cannot send",
                 false => "sources cannot send",
@@ -168,13 +181,26 @@ impl Command {
 
 impl CascadeArguments {
     /// Returns advice on the rates of the new cascades.
-    fn add_cascades(self, draft: &mut Draft, state: CascadeState) -> Result<Vec<String>> {
+    fn add_cascades(
+        self,
+        draft: &mut Draft,
+        state: CascadeState,
+        large_packet_bytes: Option<u32>,
+    ) -> Result<Vec<String>> {
         let path = self.parameters.as_deref();
         let mut parameters: Parameters = path.map(read_toml).transpose()?.unwrap_or_default();
         let keys: toml::Table = path.map(read_toml).transpose()?.unwrap_or_default();
+        let own_bytes = parameters.get_packet_size().is_large().then_some(parameters.packet_bytes);
+        if let Some(packet_bytes) = large_packet_bytes.or(own_bytes) {
+            let mut table = toml::Table::try_from(parameters.with_large_packets(packet_bytes))?;
+            table.extend(keys.clone());
+            parameters = Parameters { packet_bytes, ..table.try_into()? };
+        }
         let rate = keys.contains_key("admission_rate").then_some(parameters.admission_rate);
         // `set-page-interval` applies to later cascades too.
-        let cascades = draft.directory.cascades.iter();
+        let is_large = parameters.get_packet_size().is_large();
+        let cascades =
+            draft.directory.cascades.iter().filter(|item| item.has_large_packets() == is_large);
         if let Some(model) = cascades.max_by_key(|cascade| cascade.state == CascadeState::Active) {
             if !keys.contains_key("page_interval_ms") {
                 parameters.page_interval_ms = model.parameters.page_interval_ms;
@@ -231,7 +257,9 @@ impl CascadeCommand {
         let mut set_state =
             |id, state| authority::set_cascade_state(&mut draft.directory, CascadeId(id), state);
         match self {
-            Self::Add(arguments) => return arguments.add_cascades(draft, CascadeState::Standby),
+            Self::Add { large_packets, cascades } => {
+                return cascades.add_cascades(draft, CascadeState::Standby, large_packets);
+            }
             Self::Activate { id } => set_state(id, CascadeState::Active)?,
             Self::Reserve { ids } => {
                 // The first open set lacks the cascade, whereas an existing one closes it in time.
@@ -255,8 +283,13 @@ impl CascadeCommand {
                 let cascade = find_cascade(&mut draft.directory, CascadeId(id))?;
                 return authority::set_admission_rate(cascade, rate).map(Vec::from_iter);
             }
-            Self::SetPageInterval { milliseconds, proxy } => {
-                for Cascade { parameters, .. } in &mut draft.directory.cascades {
+            Self::SetPageInterval { milliseconds, large_packets, proxy } => {
+                let cascades = draft.directory.cascades.iter_mut();
+                let cascades = Vec::from_iter(
+                    cascades.filter(|item| item.has_large_packets() == large_packets),
+                );
+                ensure!(!cascades.is_empty(), "the directory has no cascade of that packet size");
+                for Cascade { parameters, .. } in cascades {
                     match proxy {
                         true => parameters.proxy_page_interval_ms = milliseconds,
                         false => parameters.page_interval_ms = milliseconds,

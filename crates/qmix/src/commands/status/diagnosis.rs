@@ -189,7 +189,7 @@ impl Group<'_> {
         let Cascade { parameters, .. } = self.cascade;
         let Ok(layout) = LayerLayout::new(self.fault_count()) else { return Vec::new() };
         let rate = self.cascade.compute_admitted_rate(layout);
-        let core_count = Sizing::new(rate).core_count;
+        let core_count = Sizing::new(parameters.compute_standard_rate(rate)).core_count;
         let is_slow =
             |mbit: NonZeroU32| parameters.derive_admission_rate(layout, mbit.get()) < rate;
         let build_notice = |kind, resource: String, is_short: &dyn Fn(&MemberReport) -> bool| {
@@ -413,7 +413,8 @@ impl Group<'_> {
         if let Some(error) = clocks.and_then(|(clock, minute)| clock.describe_error(minute)) {
             problems.push(Problem::new(WrongClock, format!("its clock is {error}")));
         }
-        let sizing = Sizing::new(self.cascade.parameters.admission_rate);
+        let parameters = &self.cascade.parameters;
+        let sizing = Sizing::new(parameters.compute_standard_rate(parameters.admission_rate));
         if let Some(machine) = status.machine
             && !sizing.is_memory_sufficient(machine.memory_bytes)
         {

@@ -20,7 +20,7 @@ impl Role {
             return report.print_finding("memory", Err(anyhow!("cannot read /proc/meminfo")));
         };
         let rate = self.parameters.admission_rate;
-        let sizing = Sizing::new(rate);
+        let sizing = Sizing::new(self.parameters.compute_standard_rate(rate));
         let (core_count, min_count) = (machine.core_count, sizing.core_count);
         let text = format!("{core_count}; expected {min_count} for an admission_rate of {rate}");
         report.print_finding("cores", Ok(Finding::warn_unless(core_count >= min_count, text)));
