@@ -61,6 +61,8 @@ const RESERVE_FRACTION: f64 = 0.004;
 const MIN_BURST_FRACTION: f64 = 0.01;
 /// With this many undelivered batches, a member starts no further one.
 const MAX_UNDELIVERED_BATCH_COUNT: u64 = 32;
+/// The same for large packets. It bounds their memory and their delay, in place of the controller.
+const MAX_UNDELIVERED_LARGE_BATCH_COUNT: u64 = 3;
 /// Higher stamp levels give no further priority. At the lowest rate, each level then adds one
 /// packet to the burst.
 const MAX_STAMP_LEVEL: u8 = 20;
@@ -212,6 +214,7 @@ pub(super) struct Admission {
     lanes: Vec<LaneUsage>,
     limits: Limits,
     max_lane_backlog: u64,
+    has_large_packets: bool,
     /// The last batch whose duplicates were refunded.
     refunded_batch: BatchNumber,
     /// Packets that missed the previous epoch may arrive.
@@ -247,6 +250,7 @@ impl Admission {
             lanes: vec![LaneUsage::default(); lane_count],
             limits: Limits { reserve, ..Limits::default() },
             max_lane_backlog: parameters.max_lane_backlog.into(),
+            has_large_packets: context.committee().packet_size.is_large(),
             refunded_batch: BatchNumber::default(),
             expects_replacements: false,
             updated_at: context.now,
@@ -349,7 +353,7 @@ impl Admission {
             certified_batch.unwrap_or_default().max(view.delivered_batch)
         });
         let recent_rates = self.lanes.iter().map(|usage| usage.recent_rate);
-        let share = total_rate.map(|total| {
+        let share = total_rate.filter(|_| !self.has_large_packets).map(|total| {
             compute_fair_share(total, context.committee().fault_count(), recent_rates)
         });
         self.proposed_rate =
@@ -487,7 +491,11 @@ impl Admission {
     }
 
     pub fn is_pipeline_full(&self) -> bool {
-        self.controller.pipeline.count_batches() >= MAX_UNDELIVERED_BATCH_COUNT
+        let max_count = match self.has_large_packets {
+            true => MAX_UNDELIVERED_LARGE_BATCH_COUNT,
+            false => MAX_UNDELIVERED_BATCH_COUNT,
+        };
+        self.controller.pipeline.count_batches() >= max_count
     }
 
     /// The members' nominal rates differ for a moment after a change, which does not count.
