@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use qmix_protocol::Time;
+use qmix_protocol::directory::Parameters;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use rand_distr::Exp1;
@@ -29,6 +30,14 @@ impl<E: Clone> SchedulerCore<E> {
             }
         });
         let base_interval = Duration::from_millis(intervals.max()?.into());
+        // A rush of new pages must not fill the cascade, so they assume the busiest network.
+        if self.is_awaiting_open_set() {
+            let slowdown =
+                Parameters::MAX_PAGE_INTERVAL_MS / Parameters::default().page_interval_ms;
+            return Some(
+                base_interval * slowdown * directory.iter_standard_cascades().count() as u32,
+            );
+        }
         let cascade_count = match list_covered_cascades(&self.source).len() {
             0 => list_open_cascades(&self.source, &directory).len().max(1),
             _ => 1,

@@ -221,7 +221,9 @@ impl<E: Clone> SchedulerCore<E> {
     }
 
     fn finish_job(&mut self, now: Time, JobOutcome { mut job, error }: JobOutcome<E>) {
-        self.first_contact.handle_result(now, error.is_some());
+        if !job.submission.is_large {
+            self.first_contact.handle_result(now, error.is_some());
+        }
         let queues = &mut self.queues;
         queues.running.retain(|tip| tip.id != job.id);
         // The user may have discarded the tip in a slot that built no packet.

@@ -123,13 +123,17 @@ impl<E: Clone> SchedulerCore<E> {
         self.queues.status.tracing_risk = risk.or(link_risk);
     }
 
+    pub(super) fn is_awaiting_open_set(&self) -> bool {
+        self.cover_mode == CoverMode::Directory
+            && self.first_contact != FirstContact::Finished
+            && self.source.get_directory().has_reserve_cascade()
+            && self.source.get_open_set().is_none()
+    }
+
     fn fill_slot(&mut self, now: Time) {
         let SourceCore { network, timing, .. } = &self.source;
         let Some(pacing) = self.queues.pacing else { return self.send_waiting_packets(now) };
-        let is_new = self.cover_mode == CoverMode::Directory
-            && self.first_contact != FirstContact::Finished
-            && self.source.get_directory().has_reserve_cascade()
-            && self.source.get_open_set().is_none();
+        let is_new = self.is_awaiting_open_set();
         let covered_ids = match self.cover_mode {
             _ if is_new
                 && !matches!(self.first_contact, FirstContact::Due { time, .. } if time <= now) =>

@@ -48,6 +48,8 @@ fn open_page_in_busy_network() -> Page {
     let mut driver = Driver::with_reserves(0, 7, &[]);
     driver.set_open_set(&[0, 1, 2, 3, 4, 5], Some(120_000));
     let mut page = Page::open_with(add_large_cascade(driver, 90_000), CoverMode::Directory);
+    let status = page.core.get_status(page.driver.now);
+    assert_eq!(status.large_interval_seconds, Some(90.0 * 96.0 * 7.0));
     page.run_for(5000);
     page
 }

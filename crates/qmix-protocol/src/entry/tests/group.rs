@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use qmix_crypto::packet::{BODY_BYTES, sign_packet};
+use qmix_crypto::packet::sign_packet;
 use qmix_crypto::{Digest, IdentitySecret, LayerContext, LayerSeed, Signature, hash_packet};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -177,8 +177,10 @@ impl Group {
             (0..MEMBER_COUNT).map(|_| IdentitySecret::generate(&mut rng)).collect();
         let identities = secrets.iter().map(IdentitySecret::get_public).collect();
         let network = Digest::default();
-        let committee =
-            Arc::new(Committee::new(network, CascadeId(0), GroupIndex(0), identities).unwrap());
+        let mut committee =
+            Committee::new(network, CascadeId(0), GroupIndex(0), identities).unwrap();
+        committee.packet_size = parameters.get_packet_size();
+        let committee = Arc::new(committee);
         let (groups, mailboxes) = Default::default();
         let (id, state) = (CascadeId(0), CascadeState::Active);
         let cascades = vec![Cascade { id, state, parameters: parameters.clone(), groups }];
@@ -306,7 +308,12 @@ impl Group {
     }
 
     pub fn generate_packet(&mut self, epoch: Epoch) -> Bytes {
-        sign_packet(&mut self.rng, &self.committee.get_seal_context(epoch), &[0; BODY_BYTES]).into()
+        sign_packet(
+            &mut self.rng,
+            &self.committee.get_seal_context(epoch),
+            &vec![0; self.committee.packet_size.body_length()],
+        )
+        .into()
     }
 
     /// Returns the index of the submission.

@@ -8,6 +8,7 @@ mod faults;
 mod format1;
 mod freezes;
 mod group;
+mod large_packets;
 mod latency;
 mod progress;
 mod receipts;
