@@ -104,10 +104,10 @@ impl Pacing {
         self.base_interval.mul_f64(self.overload_factor)
     }
 
-    /// Returns the interval as a multiple of the default one. A proxy's shorter interval does not lower it.
+    /// Returns the interval as a multiple of the default one, and at least 1.
     pub(crate) fn compute_slowdown(&self) -> f64 {
         let default_interval = Duration::from_millis(Parameters::default().page_interval_ms.into());
-        self.tip_delay_unit.div_duration_f64(default_interval) * self.overload_factor
+        self.tip_delay_unit.div_duration_f64(default_interval).max(1.0) * self.overload_factor
     }
 
     pub fn draw_slot_delay(&self, rng: &mut impl Rng) -> Duration {
