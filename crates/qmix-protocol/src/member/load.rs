@@ -38,7 +38,10 @@ impl RunningMember {
             || open_sizes().count() > MAX_OPEN_BATCH_COUNT
             || !self.list_missing_data(context).is_empty();
         let interval = context.config.parameters.get_min_batch_interval();
-        let load = (!is_behind).then(|| self.load.batch_byte_count as f64 / interval.as_secs_f64());
+        // A batch of large packets arrives at once, and must not take the whole interval.
+        let has_steady_load = !is_behind && !context.committee().packet_size.is_large();
+        let load =
+            has_steady_load.then(|| self.load.batch_byte_count as f64 / interval.as_secs_f64());
         self.load.next_update = context.now + UPDATE_INTERVAL;
         if std::mem::replace(&mut self.load.load, load) != load {
             context.actions.push(Action::SetLoad(load));
