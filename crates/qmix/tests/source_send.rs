@@ -87,7 +87,7 @@ fn bad_input_names_the_value_and_the_limit() {
     std::fs::write(directory.path().join("bad.toml"), "directory = 5\n").unwrap();
     let cases: [(&[&str], &[u8], &str); 7] = [
         (&["--config", "bad.toml"], b"", "has 0 bytes; expected 1 to 2048"),
-        (&["--config", "bad.toml"], &[b'x'; 2049], "has 2049 bytes; expected 1 to 2048"),
+        (&["--config", "bad.toml"], &[b'x'; 16_385], "has 16385 bytes; expected 1 to 2048"),
         (&["--config", "bad.toml"], &[b'x'; 70_000], "has 70000 bytes; expected 1 to 2048"),
         (&["--config", "bad.toml", "missing.txt"], b"", "cannot read missing.txt"),
         (&["--config", "bad.toml"], b"x", "bad.toml: line 1"),
@@ -104,6 +104,8 @@ fn bad_input_names_the_value_and_the_limit() {
 #[test]
 fn tips_arrive_byte_for_byte() {
     let devnet = Devnet::start(&[]);
+    let output = devnet.send_tip(MAILBOX, &[b'x'; 2049], &[]);
+    assert_exit_code(&output, 2, "has 2049 bytes; expected 1 to 2048");
     assert_exit_code(
         &devnet.send_tip("newsroom-16", b"x", &[]),
         2,

@@ -164,10 +164,10 @@ async fn entry_of_a_newer_format_is_refused_and_kept() {
     let network = MockNetwork::start(&[]).await;
     let outbox = network.open_outbox();
     leave_pending_tip(&network, &outbox).await;
-    let entry = convert_with_checksum(&network, 6);
+    let entry = convert_with_checksum(&network, 7);
     let scan = outbox.scan_entries(network.directory.network).unwrap();
     assert!(scan.claims.is_empty());
-    assert!(scan.errors[0].to_string().ends_with("format_version is 6; expected 1 to 5"));
+    assert!(scan.errors[0].to_string().ends_with("format_version is 7; expected 1 to 6"));
     assert_eq!(network.read_outbox_files(), [entry.to_string()]);
 }
 
