@@ -65,7 +65,7 @@ The simulator shows no gain from either.
 - **Decoding.** At 2% loss, 36% of this benchmark's processor time was the library's evaluation of the erasure locator at 65,536 points. A block has at most 132, so `parity/code.rs`
   evaluates only those. The sender also reuses its buffers. Clean links decode nothing, and gain nothing.
 - **The 7.9% between machines was not the flood's.** At their MTU of 60,000 a block has about 13 frames, and one loss in a minute added a parity frame to each. The target for a block's
-  failure now grows with frames above 9,000 bytes. Six earlier runs without configured loss had 7 to 12% of parity, and the first later one, of another scenario, 1.9%.
+  failure now grows with frames above 9,000 bytes. Six earlier runs without configured loss had 7 to 12% of parity, and two later ones 1.9 and 5.1%. The second has the scenario of the 7.9%.
 
 ## Slow links
 
@@ -79,8 +79,16 @@ average of 90 to 170, and a batch waited 3 to 4 s for cores. So these runs do no
 | 400; 1,200 | 8 s | 53 to 75% | 30.3 to 32.3 s | 33.9 to 34.5 s |
 | 400; 1,200 | 4 s | 73 to 76% | 30.3 to 31.3 s | 32.5 to 33.8 s |
 
+## The rate
+
+The rate table is unchanged. Three rounds of the simulator's search found 22.3 s from the receipt at 450 tips/s on 200 Mbit/s, and 20.0 s at 3,500 on 1,000 Mbit/s. Real relays support
+neither: the runs above refused tips, and between machines 67b02fb0 saved 88.8% of 3,500 tips/s, with 29.1 s from the receipt. On the same machines 11ade620 saved 67%. Other
+changes lie between those builds.
+
 ## What stands in the way
 
+- **The exit group.** In that run it took 8.0 s of a batch's path, against 4.4 and 4.8 s for the others: 3.7 s waiting for links and 1.8 s for cores. Each honest member served 3.5 times the
+  bytes of the saved tips to newsrooms, beside its 5.2 copies of each packet. This benchmark has no downloads, and the simulator does not reproduce that wait.
 - **Bytes.** Only fewer copies or smaller batches shorten the time to send. A handoff of each slice as it ends could hide up to 0.5 s per handoff, and is not built.
 - **Short queues.** Even seven honest members overflow a queue of 25 ms: their handoff took 1.3 s instead of 0.8. A transfer ends before any feedback arrives.
 - **A flooder that sends no heartbeats** gets the whole share and the long burst, like any peer of a member that misses one. The lab's flooder does not try that.
