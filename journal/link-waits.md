@@ -64,8 +64,8 @@ The simulator shows no gain from either.
 
 - **Decoding.** At 2% loss, 36% of this benchmark's processor time was the library's evaluation of the erasure locator at 65,536 points. A block has at most 132, so `parity/code.rs`
   evaluates only those. The sender also reuses its buffers. Clean links decode nothing, and gain nothing.
-- **The 7.9% between machines was not the flood's.** At their MTU of 60,000 a block has about 13 frames, and one loss in a minute added a parity frame to each. The target for a block's
-  failure now grows with frames above 9,000 bytes. Six earlier runs without configured loss had 7 to 12% of parity, and two later ones 1.9 and 5.1%. The second has the scenario of the 7.9%.
+- **Huge frames.** Runs between machines had as much parity without a flood as with one. At their MTU of 60,000 a block has about 13 frames, and one loss in a minute added a parity frame to each. The target for a block's
+  failure now grows with frames above 9,000 bytes. Six earlier runs without configured loss had 7 to 12% of parity, and a later one 1.9%. But on the same machines at 3,500 tips/s it fell only from 6.3 to 5.1%, so rare loss explains just a part.
 
 ## Slow links
 
