@@ -83,7 +83,7 @@ average of 90 to 170, and a batch waited 3 to 4 s for cores. So these runs do no
 
 The rate table is unchanged. Three rounds of the simulator's search found 22.3 s from the receipt at 450 tips/s on 200 Mbit/s, and 20.0 s at 3,500 on 1,000 Mbit/s. Real relays support
 neither: the runs above refused tips, and between machines 67b02fb0 saved 88.8% of 3,500 tips/s, with 29.1 s from the receipt. On the same machines 11ade620 saved 67%. Other
-changes lie between those builds.
+changes lie between those builds. At 5,000 tips/s on 2,400 Mbit/s, two rounds of the search found 18.6 s, but real relays saved 53% and took 41 s, while their hosts took up to 51%.
 
 ## What stands in the way
 
