@@ -1,4 +1,4 @@
-//! How a computation on a batch's path uses further threads. See `journal/relay-cpu-time.md`.
+//! How a computation on a batch's path uses further threads. See `journal/starved-processors.md`.
 //!
 //! On a contended machine, a thread wakes or resumes tens of milliseconds late. So the calling thread
 //! does short passes alone, and shares long ones without depending on any other thread.

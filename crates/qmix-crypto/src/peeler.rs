@@ -2,7 +2,7 @@
 //!
 //! A packet stays at one address. The pass of each layer shows the caller a copy of each chunk of the
 //! sorted packets, and removes the next layer while those are in the cache.
-//! See `journal/relay-cpu-time.md`.
+//! See `journal/starved-processors.md`.
 
 use std::ops::Range;
 use std::sync::Arc;
