@@ -3,8 +3,8 @@
 ## Problem
 
 The target was 60% of 0.4's relay CPU time per tip at an MTU of 1,500, and 2,500 tips/s with 21 relays and all clients on 32
-cores without IFMA. **Both are missed.** With the changes here and those of `link-cpu.md`, a tip takes 83 to 85% of 0.4's time,
-and that machine saves 65% of 2,500 tips/s.
+cores without IFMA. **Both are missed.** After [the second round](#the-second-round), a tip takes 71 to 73% of 0.4's time,
+and that machine saves 81% of 2,500 tips/s. The first round, with `link-cpu.md`, had reached 83 to 85% and 65%.
 
 ## Method
 
@@ -129,3 +129,68 @@ One run each, between two of 19.5 and 18.8 ms:
 | jemalloc asks for huge pages | 18.6 | 0.9 million | 398 |
 
 None of the times is outside the noise. Huge pages remove most faults, but cost 14% more memory.
+
+## The second round
+
+The method is the same, for 30 s. c4debc32 has [the new schedule](starved-processors.md), [batch verification](batch-verification.md), the kernel below, and direct joins and the
+other changes since 98cd468e. The first pair ran under `perf`. The new build also pays for the lab's tracer, which 0.4 does not have.
+
+| Build | Run 1 | Run 2 | Run 3 | Median tip, s |
+|---|---|---|---|---|
+| 0.4 | 21.6 | 20.8 | 19.6 | 16.1, 15.9, 15.5 |
+| c4debc32 | 15.3 | 14.7 | 14.2 | 13.4, 13.3, 13.3 |
+
+| µs per tip and relay in run 1 | 0.4 | Now |
+|---|---|---|
+| The vector kernel, which now includes the blocks' signatures | 372 | 285 |
+| Link threads | 227 | 132 |
+| Wake-ups outside the link threads | 82 | 34 |
+| Layer cipher, BLAKE3 and Reed-Solomon | 68 | 57 |
+| Curve libraries: gateways, TLS and acknowledgements | 37 | 26 |
+| Copies, zeroing, allocator and page faults outside the link threads | 77 | 46 |
+| HTTP, TCP, the state machine, disks and the rest | About 150 | About 145 |
+
+At 2,500 tips/s with real clients, in one run, 81.4% were saved and the slowest took 34.1 s. A tip took 12.7 ms in the relays and 3.3 ms in the clients.
+
+**What stands in the way.** 60% would be about 120 µs less. The kernel is 39% of the time, and no other part that one change could halve exceeds 5%. At 2,500 tips/s, relays and clients need 40 of the 32 threads.
+Two sevenths of the mixing in these runs is the silent members' own. Fewer curve operations for each layer need a new packet format.
+
+### The kernel
+
+A run of k layers takes about 2,300 + 1,000 k field products. With IFMA a product is about 125 micro-operations on two ports, and takes about 60 cycles of a core, so little is left there.
+
+µs per packet and whole layer with AVX2, on all 32 Zen 3 threads, in two runs. Each row includes those above it. Instructions are Callgrind's count in the kernel, for a run of 4.
+
+| Change | Instructions | Run of 3 | Run of 4 | Run of 7 |
+|---|---|---|---|---|
+| Before | | 28.4, 28.4 | 25.0, 24.2 | 21.4, 21.4 |
+| A comb's entries in pairs P + Q and P - Q, which share products and a denominator; no addition to the neutral point | 100% | 27.3, 27.9 | 24.4, 23.4 | 21.0, 20.8 |
+| Products in a fixed order with operands from memory, 179 instructions instead of 213; lookups blend from memory | 89% | 25.3, 25.3 | 23.2, 23.0 | 20.3, 20.3 |
+| **Points are added and doubled in place** | 85% | 24.0, 25.8 | 23.0, 22.7 | 20.0, 20.0 |
+| Not kept: four teeth for every run | | 24.2, 24.7 | 23.2, 23.4 | 18.8, 19.9 |
+| Not kept: two combs of five teeth | | 25.3, 26.6 | 24.0, 24.2 | 21.2, 19.5 |
+
+The pairs gain about 2% with IFMA, which is near the noise. I expected Zen 3 to gain as much as the instructions fell, since it seemed bound by their total. It gained a third of that, so the arithmetic
+binds it too. A barrier after each carry, against spills, added copies instead. Memcheck, with uninitialized scalars, again reports nothing in the ladder, the three combs or wrapping, and does report a deliberate branch.
+
+### Tried and dropped
+
+One run each, beside one of 16.1 ms. The kernel's share, which none of them changes, shows the host's noise.
+
+| Change | ms per tip | Kernel, µs | Largest RSS, MiB |
+|---|---|---|---|
+| None | 16.1 | 311 | 397 |
+| Huge pages. A quarter of the faults remain, and they take longer in all. | 16.8 | 320 | 461 |
+| Four arenas that never return memory. The faults stay, so in 30 s they come from growth. | 16.4 | 309 | 623 |
+| Two I/O threads instead of eight. That would leave a gateway less for a flood of connections. | 15.3 | 304 | 398 |
+
+A layer cipher of our own on VAES would save 2 to 3% on paper, for more `unsafe` code. Verifying acknowledgements in batches would save about 1.5%.
+
+### A quiet cascade
+
+12 newsrooms for 150 s at an MTU of 1,500, one run each on a shared machine. The traffic includes 7% for headers. The fall is probably that of the direct joins.
+
+| Tips/s | The busiest relay's Mbit/s, 0.4 and 3c18e41c | A newsroom's GB a day |
+|---|---|---|
+| 1 | 34, 27 | 0.75, 0.74 |
+| 20 | 48, 40 | 3.11, 3.15 |

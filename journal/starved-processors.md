@@ -35,6 +35,10 @@ One cascade at 1,000 tips/s on 32 Zen 3 threads, by the method of `relay-cpu-tim
 
 The wake-ups are those of the job, pool and HTTP threads.
 
+**Between machines the gain is not shown.** At 3,500 tips/s under `flood` with `stall`, one run each on the same machines, a batch waited 3.8 s for cores before and 3.0 s after. But the hosts
+took up to 55% in the first run and 30% in the second, and the later build has other changes too. Relays computed for 15% of the time in both, and saved 67 and 89% of the tips. An exit member still waited 0.8 s per batch
+at a loss of 20%, for an unknown reason. The merge and the handoff's decryption still wait for the pool, and are the first suspects.
+
 ## Computing only what others need
 
 With two silent members, a member is one of exactly three honest holders in only 6 of its 15 layers. I expected a slow member to gain over half by postponing the others.
