@@ -148,12 +148,12 @@ other changes since 98cd468e. The first pair ran under `perf`. The new build als
 | Layer cipher, BLAKE3 and Reed-Solomon | 68 | 57 |
 | Curve libraries: gateways, TLS and acknowledgements | 37 | 26 |
 | Copies, zeroing, allocator and page faults outside the link threads | 77 | 46 |
-| HTTP, TCP, the state machine, disks and the rest | About 150 | About 145 |
+| HTTP, TCP, the state machine, disks and the rest | About 165 | About 145 |
 
 At 2,500 tips/s with real clients, in one run, 81.4% were saved and the slowest took 34.1 s. A tip took 12.7 ms in the relays and 3.3 ms in the clients.
 
-**What stands in the way.** 60% would be about 120 µs less. The kernel is 39% of the time, and no other part that one change could halve exceeds 5%. At 2,500 tips/s, relays and clients need 40 of the 32 threads.
-Two sevenths of the mixing in these runs is the silent members' own. Fewer curve operations for each layer need a new packet format.
+**What stands in the way.** 60% would be about 120 µs less. The kernel is 39% of the time, the links 18%, and the rest is many small parts. At 2,500 tips/s, relays and clients need 40 of the 32 threads.
+By their layers, about two sevenths of the mixing in these runs is the silent members' own. Fewer curve operations for each layer need a new packet format.
 
 ### The kernel
 
