@@ -112,7 +112,19 @@ An earlier run of feeds with corrupt members, beside three test suites, took up 
 The benchmark has two readers per bucket instead of eight, and leaves the coding loop unoptimized, so nearly half of the members' time with feeds is
 encoding. Pages still wait for the probe if a reader's three members are two cheaters and one that lags. That is one reader in 35, on a quiet day.
 
-### Between machines, with starved readers
+### Between machines
+
+Each row is one run of one cascade with 4,000 newsrooms, from the lab's table. These runs were made for other questions, and none had `corrupt_mailbox`.
+
+| Seconds from publication to inbox | Half | 90% | 99% | Last |
+|---|---|---|---|---|
+| 3,000 tips/s offered | 1.2 | 1.7 | 2.4 | 3.1 |
+| 3,500 tips/s offered | 1.2 | 2.0 | 2.9 | 3.1 |
+| 5,000 tips/s offered on 2,400 Mbit/s, with `flood` and `stall` | 0.9 | 1.5 | 1.9 | 2.5 |
+
+The limit is 0.2 s and the time to send two copies. On 1,000 Mbit/s, the slowest mailboxes were in the busiest bucket, on a machine whose host took up to half or more.
+
+### Starved readers
 
 One run had 12 cascades and 4,000 newsrooms, of which 73 shared each machine of two cores with sources. Those machines were saturated, and their
 hosts took up to 63%. The leg took 0.6 s at the median, **8.5 s at 90% and 50 s for the last tip**. The code then made a starved reader do more work:
