@@ -51,4 +51,4 @@ all relays of that old version are gone, its sources must delete their cache.
 
 The last column ran at a much higher load. The time of `send` is its fixed waits for the mirror. The worst gap was the edit, which decoded
 every published version twice, so 4,000 newsrooms that join one by one would have made it take a minute. It now caches
-two values of each version.
+two values of each version. With 200 versions, an edit takes 0.14 s of processor time, or 0.54 s without the cache file.
