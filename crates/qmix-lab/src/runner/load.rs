@@ -29,6 +29,8 @@ const INVALID_WINDOW_MS: u32 = 20;
 
 /// Newsrooms may take one half of the limit on open files, and tips the other.
 const FILES_PER_TIP: usize = 2;
+/// With fewer running tips, a lag is a pause of the machine, after which it catches up.
+const MIN_BACKLOG_COUNT: usize = 100;
 const MAX_LAG_SECONDS: f64 = 1.0;
 
 /// Returns whether work that was due at `due_seconds` has waited so long for this process that more
@@ -119,7 +121,9 @@ impl Load {
                 );
             }
             agent.progress.add_counts(Counts { offered: 1, ..Counts::default() });
-            if is_saturated(agent, f64::from(tip.time_ms) / 1e3) || tasks.len() >= max_task_count {
+            let has_backlog = tasks.len() >= MIN_BACKLOG_COUNT
+                && is_saturated(agent, f64::from(tip.time_ms) / 1e3);
+            if has_backlog || tasks.len() >= max_task_count {
                 self.outcomes.record_skipped_tip(&tip);
             } else {
                 tasks.spawn(self.clone().send_tip(tip));
