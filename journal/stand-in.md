@@ -113,7 +113,7 @@ I had estimated 58% use of the client machines, from the peak's run on machines 
 |---|---|
 | BLS signatures are checked by signing with the relays' known keys | Pairings took about 10% of the machine. The result is the same, since a valid signature is unique. |
 | Packets' keys are derived eight at a time, before their bodies exist | One packet costs the kernel as much as eight. The process also cached only 16 cascades' tables, so with 48 it would have rebuilt them for two tips in three. |
-| A machine that lags by 1 s skips tips and new pages | Its requests otherwise time out and are repeated. A skipped tip counts as refused. |
+| A busy machine that lags by 1 s skips tips and new pages | Its requests otherwise time out and are repeated. A skipped tip counts as refused. |
 | Off by default: `unshared_mailboxes` | With 1,000, the newsrooms that get 90% of the tips stay real, and the others share a download for each bucket. That leaves a third of the newsrooms' work, but also of the exits' connections. |
 | Rejected: opening fewer cascades | At 50 tips/s the three relays use 0.40 cores, and at 417 use 1.17. So most of their cost is not fixed, and fewer cascades would overload the machines that already decide the tail. |
 
