@@ -66,7 +66,8 @@ the check for a requested entry is a query instead of a deletion, and a group of
 one run each on the shared machine, `fetch` rose from 10,800 to 13,200 tips/s without reply keys, and from 7,100 to **7,800** with them. These changes went in together.
 With reply keys, storing takes three quarters of the time, and most of that is the wait for syncs of the rewritten index pages.
 
-With the command above, at load averages of 200 to 570, `fetch` reached only **3,600** and **5,400** tips/s in one run. `serve` with 10 million tips wrote **10.6**
+With the command above and `--release` on an idle EPYC, `fetch` reached 12,800, 11,500 and 12,100 tips/s without reply keys, and **9,200, 9,300 and 8,600** with them.
+The old code was not run there. At load averages of 200 to 570, one run in the test profile reached only 3,600 and 5,400. Under that load, `serve` with 10 million tips wrote **10.6**
 and **5.0** times what it received, and **7.3** times with reply keys in 40% of the bucket. The slowest status took 17 ms, and the slowest list 41 ms.
 
 The writes were left as they are again. Keeping recent hashes in memory would reach about 6 times, or 3.7 with pages of 2 KiB (both on paper), and leaves the
