@@ -7,7 +7,7 @@ use crate::driver::Event;
 use crate::ids::{BatchNumber, Time};
 
 /// A batch that is the oldest open one for this long is stuck. It takes more than f faults, or an
-/// overload, so no batch waits for this timeout otherwise. Large packets get two batch intervals.
+/// overload, so no batch waits for this timeout otherwise.
 const STUCK_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Debug, Default)]
@@ -20,14 +20,13 @@ pub struct Watchdog {
 impl Watchdog {
     /// Returns true once for each [`STUCK_TIMEOUT`] for which `oldest_batch` stays the same.
     pub fn poll(&mut self, context: &mut Context, oldest_batch: Option<BatchNumber>) -> bool {
-        let timeout = STUCK_TIMEOUT.max(2 * context.config.parameters.get_batch_wait());
         if self.oldest_batch != oldest_batch {
-            *self = Self { oldest_batch, deadline: context.now + timeout, is_stuck: false };
+            *self = Self { oldest_batch, deadline: context.now + STUCK_TIMEOUT, is_stuck: false };
         }
         let Some(batch) = oldest_batch.filter(|_| context.is_due(self.deadline)) else {
             return false;
         };
-        self.deadline = context.now + timeout;
+        self.deadline = context.now + STUCK_TIMEOUT;
         if !std::mem::replace(&mut self.is_stuck, true) {
             context.emit(Event::Stuck { batch });
         }

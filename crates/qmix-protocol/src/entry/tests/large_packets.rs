@@ -1,6 +1,7 @@
 //! The entry group of a cascade of large packets, with its production parameters.
 
 use qmix_crypto::packet::{BODY_BYTES, sign_packet};
+use rand::Rng;
 
 use super::group::Group;
 use crate::api::{RefusalReason, Request};
@@ -51,4 +52,28 @@ fn gateway_refuses_a_packet_of_another_size() {
             Request::verify_submission(&committee, Epoch(0), packet.into(), 0).unwrap_err();
         assert_eq!(refusal.reason, reason);
     }
+}
+
+/// One gateway is down, and every third source posts to a second one.
+#[test]
+fn half_of_the_admission_rate_causes_no_refusal() {
+    let mut group = build_group();
+    group.crash_member(3);
+    for _ in 0..600 {
+        for _ in 0..6 {
+            if group.rng.random_bool(0.25) {
+                let gateway = group.rng.random_range(0..3);
+                assert_eq!(group.get_status(gateway).refusal, None);
+                let packet = group.generate_packet(Epoch(0));
+                if group.rng.random_ratio(1, 3) {
+                    group.submit_packet((gateway + 1) % 3, Epoch(0), packet.clone());
+                }
+                group.submit_packet(gateway, Epoch(0), packet);
+            }
+        }
+        group.run_for_ms(100);
+    }
+    group.run_for_ms(3000);
+    assert!(group.submissions.len() > 1100 && group.decisions.len() == 2);
+    assert!((0..group.submissions.len()).all(|index| group.is_saved(index)));
 }
