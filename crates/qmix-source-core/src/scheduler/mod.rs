@@ -51,7 +51,8 @@ pub enum SchedulerEvent<E> {
 }
 
 pub enum SchedulerAction<E> {
-    /// The driver runs the task of [`SchedulerCore::start_job`], and reports its output.
+    /// The driver runs the task of [`SchedulerCore::start_job`], and reports its output. If it has no
+    /// job for `content`, it reports `CoverNotCreated` or `CoverNotClaimed` instead.
     SendPacket { content: SlotContent<E>, preferred_cascade: Option<CascadeId> },
     /// The driver runs the task of [`SourceCore::start_overload_check`]. Anyone on the path can forge
     /// a refused handshake, so that task asks the members again on authenticated connections.
@@ -80,6 +81,8 @@ pub struct SchedulerCore<E> {
     has_new_tip: bool,
     was_last_slot_retry: bool,
     first_contact: FirstContact,
+    /// The [`SchedulerAction::SendPacket`] actions for which the driver has not reported a result.
+    running_packet_count: usize,
     /// The next slot was scheduled without an open set. It stays empty if the set has a longer interval.
     was_interval_unknown: bool,
     /// Until then, other pages may be slowed by an overload.
@@ -109,6 +112,7 @@ impl<E: Clone> SchedulerCore<E> {
             has_new_tip: false,
             was_last_slot_retry: false,
             first_contact: FirstContact::INITIAL,
+            running_packet_count: 0,
             was_interval_unknown: false,
             overload_end_time: None,
             congestion_end_time: None,
@@ -122,6 +126,12 @@ impl<E: Clone> SchedulerCore<E> {
     /// event and after each other method that takes `&mut self`.
     pub fn handle_event(&mut self, now: Time, event: SchedulerEvent<E>) {
         self.queues.takes_large_packets = self.source.get_directory().takes_large_packets();
+        if let SchedulerEvent::JobFinished(_)
+        | SchedulerEvent::CoverNotCreated(_)
+        | SchedulerEvent::CoverNotClaimed { .. } = event
+        {
+            self.running_packet_count -= 1;
+        }
         match event {
             SchedulerEvent::Start => self.schedule_first_slot(now),
             SchedulerEvent::Timeout => self.handle_timeout(now),

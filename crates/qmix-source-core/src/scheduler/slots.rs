@@ -26,7 +26,8 @@ pub(super) enum FirstContact {
         time: Time,
         retry_delay: Duration,
     },
-    Running {
+    /// A packet that is large or is never created gives no result, so this state alone blocks no slot.
+    Started {
         retry_delay: Duration,
     },
     Finished,
@@ -38,8 +39,16 @@ impl FirstContact {
     /// An overloaded gateway does not state the page interval, so a refused page must slow down by itself.
     const BACKOFF_FACTOR: u32 = 4;
 
+    fn is_due(self, now: Time, running_packet_count: usize) -> bool {
+        match self {
+            Self::Due { time, .. } => time <= now,
+            Self::Started { .. } => running_packet_count == 0,
+            Self::Finished => true,
+        }
+    }
+
     pub fn handle_result(&mut self, now: Time, has_failed: bool) {
-        let Self::Running { retry_delay } = *self else { return };
+        let Self::Started { retry_delay } = *self else { return };
         let next_delay = (retry_delay * Self::BACKOFF_FACTOR).min(MAX_SLOT_INTERVAL);
         *self = match has_failed {
             true => Self::Due { time: now + retry_delay, retry_delay: next_delay },
@@ -135,11 +144,7 @@ impl<E: Clone> SchedulerCore<E> {
         let Some(pacing) = self.queues.pacing else { return self.send_waiting_packets(now) };
         let is_new = self.is_awaiting_open_set();
         let covered_ids = match self.cover_mode {
-            _ if is_new
-                && !matches!(self.first_contact, FirstContact::Due { time, .. } if time <= now) =>
-            {
-                return;
-            }
+            _ if is_new && !self.first_contact.is_due(now, self.running_packet_count) => return,
             _ if is_new => Vec::new(),
             CoverMode::Directory => list_covered_cascades(&self.source),
             _ => Vec::new(),
@@ -153,7 +158,7 @@ impl<E: Clone> SchedulerCore<E> {
             return self.update_tracing_risk(now, false);
         }
         if is_new && let FirstContact::Due { retry_delay, .. } = self.first_contact {
-            self.first_contact = FirstContact::Running { retry_delay };
+            self.first_contact = FirstContact::Started { retry_delay };
         }
         self.send_to_each_cascade(now, covered_ids);
     }
@@ -203,6 +208,7 @@ impl<E: Clone> SchedulerCore<E> {
         if let SlotContent::Job(job) = &mut content {
             self.queues.start_job(now, job);
         }
+        self.running_packet_count += 1;
         self.actions.push_back(SchedulerAction::SendPacket { content, preferred_cascade });
     }
 }

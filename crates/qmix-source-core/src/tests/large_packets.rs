@@ -10,11 +10,13 @@ use super::driver::{Driver, Step};
 use super::group::{Behavior, Group, MAILBOX, NETWORK};
 use super::scheduler::{Page, TIP_ID};
 use crate::{
-    CoverMode, EntryUse, MAX_TEXT_BYTES, RefusalError, SendError, SourceCore, Submission, Thread,
-    Tip, TipState, TracingRisk,
+    CoverMode, EntryUse, Job, MAX_TEXT_BYTES, RefusalError, SchedulerEvent, SendError, SourceCore,
+    Submission, Thread, Tip, TipState, TracingRisk,
 };
 
 const LARGE_POSTED_BYTES: usize = 32_106;
+
+type CommandDriver = Driver<Result<crate::Saved, SendError>>;
 
 /// Adds a last cascade, to which a page at the default interval sends cover every `interval_ms`.
 fn add_large_cascade<T>(mut driver: Driver<T>, interval_ms: u32) -> Driver<T> {
@@ -162,8 +164,8 @@ fn overload_of_large_packets_needs_longer_stamps_and_does_not_slow_the_page() {
 }
 
 /// Returns a driver whose command has stored a large packet, and has ended before its post.
-fn store_large_packet() -> (Driver<Result<crate::Saved, SendError>>, Submission) {
-    let mut driver = add_large_cascade(Driver::new(0, &[]), 90_000);
+fn store_large_packet(driver: CommandDriver) -> (CommandDriver, Submission) {
+    let mut driver = add_large_cascade(driver, 90_000);
     let tip = Tip::from_long_parts(TipId([1; 16]), MAILBOX.into(), vec![b'a'; MAX_TEXT_BYTES]);
     let submission = Submission::for_command(&mut driver.create_rng(), tip.unwrap(), 1, true);
     let rng = driver.create_rng();
@@ -179,7 +181,7 @@ fn store_large_packet() -> (Driver<Result<crate::Saved, SendError>>, Submission)
 #[test]
 fn later_run_posts_the_stored_packet_or_replaces_it_by_one_large_packet() {
     for is_excluded in [false, true] {
-        let (mut driver, stored) = store_large_packet();
+        let (mut driver, stored) = store_large_packet(Driver::new(0, &[]));
         let packet = stored.get_packet().unwrap().clone();
         get_large_group(&mut driver).epoch.0 += u64::from(is_excluded);
         let rng = driver.create_rng();
@@ -195,7 +197,7 @@ fn later_run_posts_the_stored_packet_or_replaces_it_by_one_large_packet() {
 #[test]
 fn excluded_packet_is_not_replaced_during_a_flood_or_without_its_cascade() {
     for is_flooded in [true, false] {
-        let (mut driver, stored) = store_large_packet();
+        let (mut driver, stored) = store_large_packet(Driver::new(0, &[]));
         let group = get_large_group(&mut driver);
         group.epoch.0 += 1;
         group.default_behavior = if is_flooded { Behavior::Overloaded } else { Behavior::Inactive };
@@ -212,4 +214,16 @@ fn excluded_packet_is_not_replaced_during_a_flood_or_without_its_cascade() {
         });
         assert!(driver.iter_groups_mut().all(|group| group.included.is_empty()));
     }
+}
+
+#[test]
+fn new_page_continues_after_its_first_slot_has_taken_an_unsettled_large_packet() {
+    let (_, stored) = store_large_packet(Driver::with_reserves(0, 3, &[0, 1]));
+    let driver = add_large_cascade(Driver::with_reserves(0, 3, &[0, 1]), 90_000);
+    let mut page = Page::open_with(driver, CoverMode::Directory);
+    let job = Job::new((), [2; 16], true, stored);
+    page.core.handle_event(page.driver.now, SchedulerEvent::EntryAdopted(job));
+    page.run_for(10_000);
+    assert_eq!(page.get_tip_state(), TipState::Saved);
+    assert!(page.core.get_status(page.driver.now).saved_cover_count >= 10);
 }

@@ -9,8 +9,8 @@ use qmix_protocol::directory::CascadeState;
 use super::driver::Driver;
 use super::group::{Behavior, MAILBOX};
 use crate::{
-    CoverMode, Job, JobOutcome, SchedulerAction, SchedulerCore, SchedulerEvent, SlotContent,
-    SourceCore, Submission, Thread, TipState, TracingRisk,
+    CoverMode, Job, JobOutcome, SchedulerAction, SchedulerCore, SchedulerEvent, SendError,
+    SlotContent, SourceCore, Submission, Thread, TipState, TracingRisk,
 };
 
 pub const TIP_ID: TipId = TipId([1; 16]);
@@ -219,6 +219,20 @@ fn new_page_that_is_refused_without_an_open_set_backs_off() {
     assert_eq!(page.packets.len(), 3, "{:?}", page.packets);
     page.driver.set_open_set(&[0, 1, 2], None);
     assert!(page.count_packets_for(300_000).iter().all(|&count| count > 10));
+}
+
+#[test]
+fn new_page_continues_after_its_first_cover_cannot_be_created() {
+    let mut page = Page::open_with(Driver::with_reserves(0, 3, &[0, 1]), CoverMode::Directory);
+    let slot_time = page.core.poll_timeout().unwrap();
+    page.driver.run_until(slot_time);
+    page.core.handle_event(slot_time, SchedulerEvent::Timeout);
+    assert!(matches!(page.core.poll_action(), Some(SchedulerAction::SendPacket { .. })));
+    let error = SendError::Outbox(std::io::Error::other("the disk is full").into());
+    page.core.handle_event(slot_time, SchedulerEvent::CoverNotCreated(error));
+    page.add_tip(10);
+    page.run_for(5000);
+    assert_eq!(page.get_tip_state(), TipState::Saved);
 }
 
 #[test]
