@@ -60,6 +60,8 @@ certificates, and 28 to 30 ms for the packet. They are now separate tasks, but t
 
 The core asks f+1 members and then waits 20 s, so one dead member and a stalling bridge could cost that. A handshake is now repeated through
 another bridge after 2 s. A fast bridge that withholds receipts would win every such race against a slow honest one, so four unanswered requests in a row exclude it.
+A bridge that forged a refusal at once cancelled the slow handshake each time. A genuine refusal behind a stalling bridge looks the same and must stay fast,
+so a bridge's error may cancel an earlier handshake twice between two responses.
 
 Seconds to a saved tip on a first visit, with two liars among three bridges, on a busy machine:
 

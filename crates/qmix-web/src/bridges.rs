@@ -8,6 +8,7 @@
 //! a slow handshake is repeated through another bridge before the core gives up on its member.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -25,6 +26,9 @@ const OVERTAKEN_PENALTY: u64 = 4;
 /// A bridge with this many consecutive unanswered requests is no hedge. It could otherwise win every
 /// handshake against a slow honest bridge, and then withhold the receipt.
 const MAX_HEDGE_REQUEST_STREAK: u64 = 4;
+/// How often between two responses a bridge's error may cancel an earlier handshake. The error is a
+/// member's refusal behind a stalling bridge, or else a forgery that blocks a slow honest bridge.
+const MAX_CANCELLATION_COUNT: u64 = 2;
 
 pub struct Bridge {
     pub sockets: Rc<SocketPool>,
@@ -32,6 +36,8 @@ pub struct Bridge {
     unanswered_count: Cell<u64>,
     /// The requests that have started since the last response.
     request_streak: Cell<u64>,
+    /// The errors that have cancelled an earlier handshake since the last response.
+    cancellation_count: Cell<u64>,
 }
 
 impl Bridge {
@@ -44,6 +50,7 @@ impl Bridge {
     pub fn record_response(&self) {
         self.unanswered_count.update(|count| count - 1);
         self.request_streak.set(0);
+        self.cancellation_count.set(0);
     }
 }
 
@@ -58,9 +65,9 @@ impl Bridges {
     pub fn new(urls: Vec<String>, hedge_delay: Duration) -> Self {
         let open_timer_lock = Rc::default();
         let create_bridge = |url| {
-            let (unanswered_count, request_streak) = Default::default();
+            let (unanswered_count, request_streak, cancellation_count) = Default::default();
             let sockets = SocketPool::new(url, 2 * hedge_delay, Rc::clone(&open_timer_lock));
-            Rc::new(Bridge { sockets, unanswered_count, request_streak })
+            Rc::new(Bridge { sockets, unanswered_count, request_streak, cancellation_count })
         };
         Self { bridges: urls.into_iter().map(create_bridge).collect(), hedge_delay }
     }
@@ -73,7 +80,8 @@ impl Bridges {
         bridges
     }
 
-    /// Returns the first result of `run_handshake` that concerns the member.
+    /// Returns the first result of `run_handshake` that concerns the member, except an error
+    /// beyond [`MAX_CANCELLATION_COUNT`].
     /// [`ConnectionError::Connect`] means that the bridge itself was not reached.
     pub async fn connect_member<T>(
         &self,
@@ -82,6 +90,7 @@ impl Bridges {
     ) -> Result<T, ConnectionError> {
         let (mut started, mut handshakes) = (Vec::<Rc<Bridge>>::new(), FuturesUnordered::new());
         let (run_handshake, mut last_error) = (&run_handshake, None);
+        let mut running_indexes = BTreeSet::new();
         loop {
             let is_candidate = |bridge: &Rc<Bridge>| {
                 !started.iter().any(|other| Rc::ptr_eq(other, bridge))
@@ -94,6 +103,7 @@ impl Bridges {
                 bridge.unanswered_count.update(|count| count + 1);
                 let index = started.len();
                 started.push(bridge.clone());
+                running_indexes.insert(index);
                 handshakes.push(async move { (index, run_handshake(bridge).await) });
             }
             let outcome = tokio::select! {
@@ -101,11 +111,30 @@ impl Bridges {
                 outcome = handshakes.next() => outcome,
                 () = sleep(self.hedge_delay) => continue,
             };
-            match outcome {
-                None => return Err(last_error.expect("a handshake has failed")),
-                Some((_, Err(error @ ConnectionError::Connect { .. }))) => last_error = Some(error),
-                Some((_, Err(error))) => return Err(error),
-                Some((index, Ok(connection))) => {
+            let Some((index, result)) = outcome else {
+                return Err(last_error.expect("a handshake has failed"));
+            };
+            running_indexes.remove(&index);
+            match result {
+                Err(error @ ConnectionError::Connect { .. }) => {
+                    last_error = last_error.or(Some(error));
+                }
+                Err(error) => {
+                    if running_indexes.range(..index).next().is_some() {
+                        let cancellation_count = &started[index].cancellation_count;
+                        if cancellation_count.get() >= MAX_CANCELLATION_COUNT {
+                            last_error = Some(error);
+                            continue;
+                        }
+                        cancellation_count.update(|count| count + 1);
+                    }
+                    // A bridge could otherwise keep its rank by failing just after each hedge starts.
+                    for &later_index in running_indexes.range(index..) {
+                        started[later_index].unanswered_count.update(|count| count - 1);
+                    }
+                    return Err(error);
+                }
+                Ok(connection) => {
                     started[index].unanswered_count.update(|count| count - 1);
                     for bridge in &started[..index] {
                         bridge.unanswered_count.update(|count| count + OVERTAKEN_PENALTY);
@@ -135,6 +164,11 @@ mod tests {
             match bridge.sockets.bridge_url.as_str() {
                 "dead" => return Err(ConnectionError::Connect { address, cause }),
                 "stalling" => pending().await,
+                "refusing" => return Err(ConnectionError::Overloaded { address }),
+                "late-refusing" => {
+                    sleep(HEDGE_DELAY * 3 / 2).await;
+                    return Err(ConnectionError::Overloaded { address });
+                }
                 "slow" => sleep(2 * HEDGE_DELAY).await,
                 _ => {}
             }
@@ -178,5 +212,27 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn fast_lying_bridge_does_not_displace_a_slow_honest_one() {
         assert!(post_packets(&["slow", "withholding"], 0).await.0 >= 690);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn forged_refusals_do_not_block_a_slow_honest_bridge() {
+        assert!(post_packets(&["slow", "refusing"], 0).await.0 >= 695);
+        assert!(post_packets(&["slow", "refusing", "refusing"], 0).await.0 >= 685);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn bridge_that_refuses_after_the_hedge_has_started_loses_its_rank() {
+        let bridges = create_bridges(&["slow", "late-refusing"]);
+        bridges.bridges[0].unanswered_count.set(1);
+        for _ in 0..2 {
+            post_packet(&bridges, true).await;
+        }
+        assert!(post_packet(&bridges, true).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn error_of_the_first_handshake_is_returned_without_delay() {
+        assert_eq!(post_packets(&["refusing", "refusing"], 0).await, (0, Duration::ZERO));
+        assert_eq!(post_packets(&["slow", "slow"], 7).await, (0, 2 * HEDGE_DELAY));
     }
 }
