@@ -134,3 +134,44 @@ waited in the exit beside large ones, and so overstated the cost. In the queuein
 
 `links/slow-members-full-rate.toml` has a third of a processor, syncs of 250 ms and half of a link in one group each, beside two stalling members, at 3,000 tips/s. The simulator
 saved all tips within 21.4 s of their submission with 6 cores, and 92.9% within 29.7 s with 3 cores.
+
+# The closing after a flood's onset
+
+## Problem
+
+Between machines, under `flood` and `stall`, the controller closes the cascade for 4 to 8 s, about 25 s after the onset. **This is not fixed.**
+I replayed four runs' batch times through the controller in an open loop. The times count from the receipt of a batch's first packet.
+
+| Run | Time in the run | Predicted | The next batch took | Closed in the replay |
+|---|---|---|---|---|
+| 3,000 tips/s | 54 s | 40.9 s | 18.7 s | 1.75 s |
+| 3,500 tips/s | 54 s | 36.9 s | 24.5 s | 0.5 s |
+| 2,000 tips/s, worst links | 50 s | 61.3 s | 22.2 s | 4.25 s |
+| 5,000 tips/s, a real overload | 42 s | 44.3 s | 28.2 s | 9.5 s |
+
+The real cut had made those next batches small, so they understate the time without a cut. The replay assumes link delays of 200 and 330 ms.
+It lacks the members' measurements of their processors, which may be why it closes for less time than the real runs.
+
+A group works on all of its batches at once, so its certificates understate its throughput while its queue grows. At 3,000 tips/s, the exit's
+estimate fell to 2,977 packets/s and was 5,070 eight seconds later. But the real overload starts with the same signal: the middle group's estimate was 3,130 packets/s.
+
+## What failed
+
+I tried about 55 variants in a Python port, whose replay matches the controller's mean limits within 0.2%. The closed time and the mean limit are for the first
+three runs, the mean from 30 to 85 s. The last column has the percentage of late tips in a port of the tests' queueing model, over 40 seeds:
+an exit group that needs 1.3 batch intervals for a full batch, a middle group that needs 2, and an exit group that needs 2.
+
+| Change | Closed, s | Mean limit, tips/s | Late, % |
+|---|---|---|---|
+| None | 1.8; 0.5; 4.2 | 2,741; 3,226; 1,657 | 2.2; 6.7; 9.0 |
+| At least half of the throughput, until a batch is 24 s past its decision | 0; 0; 0 | 2,840; 3,311; 1,730 | 2.5; 7.6; 10.3 |
+| The same with 40%, and a target of 22 s | 0; 0; 0 | 2,802; 3,194; 1,655 | 2.0; 7.0; 9.7 |
+| Add half of the change in the work in progress to the throughput | 1.0; 0; 1.2 | 2,842; 3,465; 1,750 | 3.0; 7.6; 10.5 |
+| Predict at most 8 s above the observed times | 0; 0; 4.2 | 2,820; 3,267; 1,657 | 2.3; 6.9; 9.6 |
+| A batch below 80% of the mean size cannot raise the cost | 1.8; 0.5; 4.2 | 2,741; 3,241; 1,688 | 2.2; 6.7; 9.0 |
+
+Every variant that removed the closing from all three runs made more tips late behind a slow exit group. The first lower bound also removed the closing
+from the real overload, and raised the other mean limits by only 3 to 4%. The deadline outranks the saved share, so I kept none, and ran none in the simulator.
+
+The model's groups work on one batch at a time, which is unfavorable to the correction for the work in progress. A further attempt needs a model
+of concurrent batches, or a group's report of its progress within a batch.
