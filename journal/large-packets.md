@@ -48,6 +48,30 @@ An overload of the large cascade does not lengthen the page interval. Otherwise 
 - A stamp in proportion to the size would take 30 s, and a challenge lasts 10 s. It takes three times the work. Outbidding
   the sources is therefore about 30 times cheaper than at a standard cascade, which is why tips fall back to parts.
 
+## Measurements
+
+All are from one shared 32-core machine, with the optimized development profile.
+
+| `byzantine/large-packets.toml` | Saved of 1,494 | Lost | Slowest tip | Most memory |
+|---|---|---|---|---|
+| Other work took 48% of the processors | 1,494 | 0 | 51 s | 0.95 GB |
+| It took 92%, and a batch waited 68 s for cores | 957 | 0 | 178 s | 1.28 GB |
+
+The second run failed. Without a controller, a starved cascade refuses tips but delivers the saved ones late.
+
+`trace --members 0,1 --large-packets 32768 --tips 100 --min-batch-size 100` linked 2.3 tips per pair, against 2.2 by chance,
+and all 100 with any three members.
+
+The standard path, with the packet size as a constant and as a run-time value:
+
+| Measurement | Constant | Run-time value |
+|---|---|---|
+| `bench peel` in µs, three alternating runs | 16.7 to 19.4 | 19.3 to 21.3 |
+| The same, median of six simultaneous runs | 16.4 (13.9 to 17.9) | 16.4 (15.3 to 18.2) |
+| CPU seconds of `simulate --seeds 0..12`, three runs | 9.8 to 9.9 | 9.4 to 10.2 |
+
+The noise would hide a difference of 10%. The CPU time of real relays was not compared.
+
 ## Not built
 
 Packets of megabytes need columns that pass through a group one after another, uploads that are spooled to disk, and
