@@ -54,7 +54,8 @@ In both browsers, a tip of 16 KB in parts arrived whole during 200 s of cover, a
 
 A trace of the worker's processor time split the first packet's task of 115 ms into 17 to 22 ms for TLS and the status, 46 to 57 ms for three
 certificates, and 28 to 30 ms for the packet. They are now separate tasks, but their sum is the same. Inlining blst's multiplication took a pairing from 15.4 to
-12.3 ms, which was not worth a forced header. Verifying the three certificates in one pairing product was not tried. Slowed 4 times at a load of about 150, the certificates took 228 to 321 ms, and the first packet 111 to 153 ms.
+12.3 ms, which was not worth a forced header. Slowed 4 times at a load of about 150, the certificates took 228 to 321 ms, and the first packet 111 to 153 ms.
+One pairing check for the three certificates then took 193 to 243 ms instead of 228 to 321 ms (three runs each, not interleaved, the later ones at a load of 35 to 62).
 
 ## Stalling bridges
 

@@ -1,6 +1,6 @@
 //! BLS12-381 multi-signatures: signatures in G1, keys in G2, proof-of-possession ciphersuite.
 
-use blst::{BLST_ERROR, min_sig};
+use blst::{BLST_ERROR, blst_scalar, min_sig};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::load_generator::get_shortcuts;
@@ -64,14 +64,40 @@ pub fn verify_bls(keys: &[&BlsVerifyingKey], digest: &Digest, signature: &BlsSig
     {
         return is_valid;
     }
+    aggregate_keys(keys).is_some_and(|key| key.verify(SIGNATURE_CIPHERSUITE, &digest.0, signature))
+}
+
+/// The arguments of [`verify_bls`].
+pub type BlsClaim<'a> = (Vec<&'a BlsVerifyingKey>, Digest, BlsSignature);
+
+/// Returns whether [`verify_bls`] accepts each of `claims`, with one pairing check for all. Each has a
+/// random factor, so that errors cannot cancel each other. An empty `claims` never verifies.
+pub fn verify_bls_batch(claims: &[BlsClaim]) -> bool {
+    const FACTOR_BITS: usize = 128;
+    let decode_points =
+        |(keys, _, signature): &BlsClaim| Some((aggregate_keys(keys)?.0, signature.decompress()?));
+    let Some(points) = claims.iter().map(decode_points).collect::<Option<Vec<_>>>() else {
+        return false;
+    };
+    let (keys, signatures): (Vec<_>, Vec<_>) = points.iter().map(|item| (&item.0, &item.1)).unzip();
+    let messages = Vec::from_iter(claims.iter().map(|(_, digest, _)| &digest.0[..]));
+    let factors = Vec::from_iter(claims.iter().map(|_| blst_scalar { b: rand::random() }));
+    min_sig::Signature::verify_multiple_aggregate_signatures(
+        &messages,
+        SIGNATURE_CIPHERSUITE,
+        &keys,
+        false,
+        &signatures,
+        true,
+        &factors,
+        FACTOR_BITS,
+    ) == BLST_ERROR::BLST_SUCCESS
+}
+
+fn aggregate_keys(keys: &[&BlsVerifyingKey]) -> Option<BlsVerifyingKey> {
     let points: Vec<_> = keys.iter().map(|key| &key.0).collect();
-    min_sig::AggregatePublicKey::aggregate(&points, false).is_ok_and(|aggregate| {
-        BlsVerifyingKey(aggregate.to_public_key()).verify(
-            SIGNATURE_CIPHERSUITE,
-            &digest.0,
-            signature,
-        )
-    })
+    let aggregate = min_sig::AggregatePublicKey::aggregate(&points, false).ok()?;
+    Some(BlsVerifyingKey(aggregate.to_public_key()))
 }
 
 /// Derives a secret key from `seed` with the BLS draft's KeyGen, after hashing under `domain`.

@@ -30,7 +30,9 @@ mod secret;
 mod sort;
 mod x25519;
 
-pub use bls::{BlsSignature, BlsVerifyingKey, aggregate_bls, verify_bls};
+pub use bls::{
+    BlsClaim, BlsSignature, BlsVerifyingKey, aggregate_bls, verify_bls, verify_bls_batch,
+};
 pub use chunk::{Chunk, MAX_CHUNK_BYTES};
 pub use coin::{CoinPublicKey, CoinSecret, CoinSigner, CoinVerifier};
 pub use digest::{Digest, hash_bytes, hash_packet, hash_value};

@@ -36,6 +36,27 @@ fn aggregate_verifies_only_for_exactly_its_signers() {
     assert_eq!(aggregate_bls(&[aggregate, BlsSignature([0xff; 48])]), None);
 }
 
+#[test]
+fn batch_verifies_only_if_each_claim_is_valid() {
+    let signers = [1, 2, 3].map(|seed| IdentitySecret::from_seed([seed; 32]));
+    let keys =
+        signers.each_ref().map(|item| BlsVerifyingKey::from_identity(&item.get_public()).unwrap());
+    let claims = [0, 1, 2].map(|index| {
+        let digest = Digest([index as u8; 32]);
+        (vec![&keys[index]], digest, signers[index].sign_bls(&digest))
+    });
+    assert!(verify_bls_batch(&claims) && !verify_bls_batch(&[]));
+    for index in 0..3 {
+        let mut altered = claims.clone();
+        altered[index].1 = Digest([9; 32]);
+        assert!(!verify_bls_batch(&altered));
+        // Swapping two signatures leaves their sum unchanged.
+        let (mut swapped, next_index) = (claims.clone(), (index + 1) % 3);
+        (swapped[index].2, swapped[next_index].2) = (claims[next_index].2, claims[index].2);
+        assert!(!verify_bls_batch(&swapped));
+    }
+}
+
 /// Returns the compressed point with the x coordinate `x`, which may not be on the curve.
 fn encode_point<const LENGTH: usize>(x: u8) -> [u8; LENGTH] {
     let mut bytes = [0; LENGTH];
@@ -59,6 +80,7 @@ fn curve_points_outside_the_subgroup_are_rejected() {
     let altered = aggregate_bls(&[signer.sign_bls(&DIGEST), torsion]).unwrap();
     let key = BlsVerifyingKey::from_identity(&signer.get_public()).unwrap();
     assert!(!verify_bls(&[&key], &DIGEST, &altered));
+    assert!(!verify_bls_batch(&[(vec![&key], DIGEST, altered)]));
 }
 
 #[test]
@@ -70,6 +92,8 @@ fn keys_that_sum_to_infinity_verify_nothing() {
     let mut infinity = BlsSignature([0; 48]);
     infinity.0[0] = 0xc0;
     assert!(!verify_bls(&keys.each_ref(), &DIGEST, &infinity));
+    assert!(!verify_bls_batch(&[(keys.iter().collect(), DIGEST, infinity)]));
+    assert!(!verify_bls_batch(&[(vec![&keys[0]], DIGEST, infinity)]));
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::packet::PacketSize;
 use qmix_crypto::{
-    BlsSignature, BlsVerifyingKey, CryptoError, Digest, IdentitySecret, LayerLayout,
+    BlsClaim, BlsSignature, BlsVerifyingKey, CryptoError, Digest, IdentitySecret, LayerLayout,
     PublicIdentity, SealContext, Signature, aggregate_bls, hash_value, verify_bls,
 };
 
@@ -173,12 +173,28 @@ impl Committee {
         (has_quorum && self.verify_aggregate(statement, signature)).then_some(Verified(certificate))
     }
 
+    /// Returns the part of [`Self::verify_certificate`] that [`qmix_crypto::verify_bls_batch`] must
+    /// verify, or `None` if the signers of `certificate` are not 2f+1 members.
+    pub fn build_bls_claim<S: Statement>(
+        &self,
+        certificate: &Certificate<S>,
+    ) -> Option<BlsClaim<'_>> {
+        let Certificate { statement, signature } = certificate;
+        let keys = self
+            .list_bls_keys(signature.signers)
+            .filter(|keys| keys.len() >= self.quorum_size())?;
+        Some((keys, self.hash_statement(statement), signature.signature))
+    }
+
+    /// Returns `None` if one of `signers` is no member.
+    fn list_bls_keys(&self, signers: MemberSet) -> Option<Vec<&BlsVerifyingKey>> {
+        signers.iter().map(|member| self.bls_keys.get(member.index())).collect()
+    }
+
     /// Verifies an aggregate of any nonzero number of members.
     fn verify_aggregate<S: Statement>(&self, statement: &S, multi: &MultiSignature) -> bool {
         let digest = self.hash_statement(statement);
-        let keys: Option<Vec<_>> =
-            multi.signers.iter().map(|member| self.bls_keys.get(member.index())).collect();
-        keys.filter(|keys| !keys.is_empty()).is_some_and(|keys| {
+        self.list_bls_keys(multi.signers).filter(|keys| !keys.is_empty()).is_some_and(|keys| {
             self.verify_cached(&(1u8, digest, multi), || {
                 verify_bls(&keys, &digest, &multi.signature)
             })

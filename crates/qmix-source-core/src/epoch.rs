@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use qmix_crypto::packet::PacketSize;
-use qmix_crypto::{Digest, EnvelopeKeys, SealContext, hash_value};
+use qmix_crypto::{Digest, EnvelopeKeys, SealContext, hash_value, verify_bls_batch};
 use qmix_protocol::api::{EpochKeys, ReceiptStatement};
 use qmix_protocol::committee::{Certificate, Committee};
 use qmix_protocol::packet_format::PacketFormat;
@@ -89,13 +89,17 @@ fn verify_certificates(
         return None;
     }
     let PacketFormat::V2 { bucket_count } = keys.get_packet_format() else { return None };
+    let mut claims = Vec::new();
     for (committee, certificate) in committees.iter().zip(&keys.certificates) {
         if certificate.statement.epoch != epoch
             || certificate.statement.layer_keys.len() != committee.layout.layer_count()
-            || committee.verify_certificate(certificate).is_none()
         {
             return None;
         }
+        claims.push(committee.build_bls_claim(certificate)?);
+    }
+    if !verify_bls_batch(&claims) {
+        return None;
     }
     let versions = keys.certificates.iter().map(|item| item.statement.directory.version);
     Some(Arc::new(VerifiedEpoch {

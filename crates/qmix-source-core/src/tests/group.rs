@@ -307,3 +307,13 @@ impl Group {
         Certificate { statement, signature: MultiSignature { signers, signature } }
     }
 }
+
+#[test]
+fn claim_for_a_batch_requires_a_quorum_of_members() {
+    let group = Group::new(CascadeId(0), &[]);
+    let mut certificate = group.certify(IncludedStatement(InclusionQuery::new(Epoch(1), &[])));
+    for (signer_count, is_expected) in [(4, false), (5, true), (8, false)] {
+        certificate.signature.signers = MemberSet::all(signer_count);
+        assert_eq!(group.signers[0].committee.build_bls_claim(&certificate).is_some(), is_expected);
+    }
+}
