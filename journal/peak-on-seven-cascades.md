@@ -153,3 +153,8 @@ The slowest member was relay-2-0-5, on machine 2. It held each batch for 2.56 s,
 - The lab still cannot separate the tips of starved client machines from the others.
 
 The rows for certificates include members that caught up after a crash.
+
+## With feeds, priorities and the new controller
+
+Do the three changes that the last table chose remove its tails? Priorities and the balance among cascades have had no valid run on real
+relays, and need several loaded cascades. The method is the same.
