@@ -265,3 +265,36 @@ newsrooms accepted that run's batches. Consecutive runs need different seeds.
 
 `reserve/surge.toml` passed on 85f0080b with four relays on each machine: all 29,710 tips were saved, and the slowest took 18.9 s. The two reserves
 opened at 30 and 33 s, and closed at about 255 and 270 s. So its failures on one machine came from that machine. A false alarm, "the cascade refuses all tips", appeared 14 times.
+
+## With feeds, the second controller and a shorter burst
+
+Can the default rise to 3,500, or to 5,000 on 2,400 Mbit/s? All runs used the same machines, which had AVX-512 IFMA, in this order. None lost or repeated a tip.
+
+| Build | Links | Tips/s | Faults | Saved | Submission to inbox: half / last | Last from the receipt | Relays' hosts took: mean / most |
+|---|---|---|---|---|---|---|---|
+| 11ade620, before these changes | Ordinary | 3,500 | `flood`, `stall` | **67%** | 24.1 / **38.2 s** | **32.8 s** | 11 / 55% |
+| 67b02fb0 | Ordinary | 3,500 | The same | **89%** | 25.8 / **35.2 s** | 29.1 s | 13 / 30% |
+| 67b02fb0 | Ordinary | 3,000, at the default rate | The same | **80%** | 25.8 / **38.9 s** | **31.5 s** | 19 / 41% |
+| 67b02fb0 | 2,400 Mbit/s | 5,000 | The same | **53%** | 23.7 / **46.6 s** | **41.4 s** | 18 / 51% |
+| 67b02fb0 | Ordinary | 1,800 | `links/slow-members.toml` | 100% | 17.7 / **31.2 s** | 23.4 s | 13 / 36% |
+| c4debc32 | Ordinary | 1,500 | `scale/replies.toml` | 100% | 16.3 / 22.3 s | 19.9 s | 12 / 29% |
+| c4debc32 | Worst | 1,967, at the default rate | `flood`, `stall` | **70%** | 24.9 / 33.1 s | 29.5 s | 18 / 40% |
+
+| Critical path at 3,500 on 67b02fb0, mean seconds | Total | Link delay | Waiting for the link | Computing | Waiting for a core | Disk | Timers |
+|---|---|---|---|---|---|---|---|
+| entry | 4.81 | 2.29 | 1.51 | 0.20 | 0.62 | 0.02 | 0.17 |
+| middle | 4.39 | 1.80 | 1.73 | 0.20 | 0.57 | 0.01 | 0.07 |
+| exit | 7.98 | 2.06 | 3.66 | 0.28 | 1.83 | 0.10 | 0.06 |
+| all, in the slowest tenth of the batches | 24.46 | 6.56 | 11.53 | 0.95 | 5.02 | 0.22 | 0.19 |
+
+**The rate stays. What stands in the way:**
+
+- **The exit group.** Its members each send the newsrooms two copies of every packet, flooders' junk included, where a handoff costs a last holder about half a copy.
+  Under the flood it mixed about 4,700 packets/s, while the entry took up to 5,500. Fewer mailboxes per bucket would cost privacy, and 5-of-7 shards wait for the slowest honest member.
+- **The hosts.** 3,000 tips/s did worse than 3,500 five minutes earlier, because the hosts took half as much again. So the default
+  is a limit for machines that keep their processors, and a loss of 40% beside two flooders made saved tips late before the controller had cut.
+- **The controller** closed the cascade for 4 to 8 s in every flooded run, about 25 s after the onset. [Its entry](admission-controller.md) has the cause.
+- On 2,400 Mbit/s, the busiest relay averaged only 1,000. Each machine's traffic passes a single-threaded tunnel, so this run does not show what the product could do there.
+
+The replies' run had a million replies and 200 new ones a second. Its 19,658 checks, at 110 a second, took 1.4 s at the median and 2.5 s at most, with up to 618 KB. None failed.
+The exits had GFNI, and the largest relay took 2.7 GiB.
