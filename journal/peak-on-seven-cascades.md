@@ -158,3 +158,76 @@ The rows for certificates include members that caught up after a crash.
 
 Do the three changes that the last table chose remove its tails? Priorities and the balance among cascades have had no valid run on real
 relays, and need several loaded cascades. The method is the same.
+
+The build was a6dea7fe. No machine had AVX-512, and the hosts took far less than in the earlier runs: 3% of a relay machine on average, against 12%. So
+this run does not separate the changes' gain from the machines'. As before, 736 of the newsrooms shared connections, because of the limit on open files.
+
+**It failed by 22 tips.** All 6,200,804 were saved, and none was lost, repeated or altered. The slowest took 32.9 s from its submission, and 30.01 s from its receipt.
+
+| Seconds of a tip | Half | 90% | 99% | Last | Limit |
+|---|---|---|---|---|---|
+| from submission to receipt | 2.5 | 3.4 | 4.3 | 8.5 | 1.7 |
+| from receipt to inbox | 14.4 | 17.8 | 21.3 | 30.0 | 8.1 |
+| in all | 17.0 | 20.7 | 24.2 | 32.9 | 9.8 |
+| from publication to inbox | 0.7 | 1.2 | 2.3 | 10.6 | 0.2 |
+
+| Seconds from a batch's first report until an honest member had | Half | 90% | 99% | Last | Limit |
+|---|---|---|---|---|---|
+| entry decision | 1.1 | 1.3 | 2.6 | 3.7 | 0.9 |
+| entry layers | 4.0 | 5.7 | 7.1 | 10.7 | 2.4 |
+| entry certificate | 4.5 | 6.1 | 7.6 | 10.8 | 2.7 |
+| middle decision | 6.2 | 7.9 | 10.1 | 12.5 | 3.7 |
+| middle layers | 7.7 | 10.3 | 12.4 | 15.9 | 4.2 |
+| middle certificate | 8.1 | 10.8 | 13.1 | 16.2 | 4.5 |
+| exit decision | 10.0 | 12.5 | 15.1 | 17.9 | 5.4 |
+| exit layers | 11.7 | 15.1 | 18.3 | 20.3 | 5.9 |
+| exit certificate | 12.6 | 15.9 | 19.6 | 21.7 | 6.2 |
+
+The limits are for the median, with instant machines and unlimited bandwidth. That of a batch is the link delay on its measured critical path. A receipt takes 4 delays, whose mean is 173 ms, and a tip waits for half of the batch interval of 3.5 s. A source adds 6 such delays, and a newsroom 1.
+
+| Share of a relay machine (147 in all) | Mean | 90th percentile | Highest |
+|---|---|---|---|
+| Relays computing | 24% | 30% | 35% |
+| Other work | 11% | 16% | 20% |
+| Taken by the host | 3% | 8% | 19% |
+| Waiting for the disk | 0% | 1% | 1% |
+| Idle | 62% | 74% | 86% |
+| Sending, of its relays' bandwidth | 32% | 44% | 55% |
+
+| Critical path of 686 of 686 batches, mean s | Total | Link delay | Waiting for the link | Computing | Waiting for a core | Disk | Timers | Unexplained |
+|---|---|---|---|---|---|---|---|---|
+| entry | 4.41 | 2.35 | 0.79 | 0.35 | 0.73 | 0.01 | 0.16 | 0.01 |
+| middle | 3.67 | 1.66 | 1.10 | 0.34 | 0.53 | 0.00 | 0.03 | 0.00 |
+| exit | 4.39 | 1.92 | 1.23 | 0.43 | 0.66 | 0.08 | 0.03 | 0.02 |
+| all | 12.47 | 5.93 | 3.13 | 1.12 | 1.93 | 0.10 | 0.23 | 0.04 |
+| all, in the slowest tenth of the batches | 17.08 | 7.17 | 4.65 | 1.46 | 3.30 | 0.16 | 0.29 | 0.05 |
+| all, in the slowest: batch 12 of cascade 0 | 21.68 | 6.21 | 6.71 | 1.75 | 4.79 | 0.48 | 0.24 | 1.50 |
+
+| Critical path of cascade | Half | Last | Slowest member | Its seconds per batch | Of those, for a core | Taken by its host |
+|---|---|---|---|---|---|---|
+| 0 | 15.7 | 21.7 | relay-0-2-6 | 0.89 | 0.17 | 6% |
+| 1 | 13.6 | 21.5 | relay-1-1-4 | 0.88 | 0.39 | 19% |
+| 2 | 14.7 | 17.9 | relay-2-1-4 | 0.79 | 0.19 | 9% |
+| 3 | 13.4 | 17.2 | relay-3-2-3 | 1.02 | 0.63 | 19% |
+| 4 | 10.7 | 13.2 | relay-4-2-2 | 0.49 | 0.17 | 0% |
+| 5 | 9.2 | 11.7 | relay-5-2-0 | 0.63 | 0.24 | 8% |
+| 6 | 12.7 | 16.2 | relay-6-2-1 | 0.69 | 0.17 | 1% |
+
+| Slowest from publication to inbox | Half | 99% | Last | Published at | Machine | Taken by its host |
+|---|---|---|---|---|---|---|
+| mailbox 3205, cascade 3 | 0.9 | 10.6 | 10.6 | 240 s | 192 | up to 51% |
+| mailbox 837, cascade 3 | 0.8 | 10.6 | 10.6 | 240 s | 192 | up to 51% |
+| mailbox 62, cascade 3 | 1.2 | 10.6 | 10.6 | 240 s | 201 | up to 17% |
+| mailbox 115, cascade 3 | 1.2 | 10.2 | 10.6 | 240 s | 190 | up to 59% |
+| mailbox 728, cascade 3 | 0.9 | 10.2 | 10.6 | 221 s | 195 | up to 29% |
+
+The slowest member was relay-3-2-3, on machine 136. It held each batch for 1.02 s, and the median member for 0.31 s: 0.30 s for its links, 0.07 s computing, 0.63 s for a core and 0.01 s for its disk. Its host took 19% of the machine's processor time.
+
+**A client machine was starved, so the tips' times may not be the network's** (2 findings): machine 190: lag_ms reached 1111, from 30 s on; machine 199: steal_percent reached 50, from 290 s on.
+
+**What stands in the way.**
+
+- 21 of the late tips came through the cascade with `corrupt_mailbox`, where a few readers waited 10 s for a batch that was already published. [Feeds](feeds.md) has the rest.
+- One took 30.2 s in the flooded cascade, just after the flood's onset. Tips of those seconds have no margin.
+- The slowest receipt fell from 29 to 8.5 s, and no source was refused for good.
+- The typical tip takes 1.7 times its limit. Of a batch's 12.5 s, 3.1 s wait for links and 1.9 s for a core.
