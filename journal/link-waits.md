@@ -40,7 +40,7 @@ runs with different pairs and seeds. In these runs, the flooders' connections al
 | Variant | Ordinary: mean; slowest batch | Worst: mean; slowest batch |
 |---|---|---|
 | A burst of 8 s | 5.98; 7.84 | 6.96; 8.38 |
-| **A burst of 4 s while the share follows the load** | **5.54; 7.08** | **6.75; 8.20** |
+| A burst of 4 s while the share follows the load | 5.54; 7.08 | 6.75; 8.20 |
 | The same, with a path's rate and window at 1.7 times its share, and no decrease below that | 5.49; 6.71 | 6.61; 8.00 |
 
 The last row is not kept. With few slices a slower path costs time at every hop, which [slow links showed](parity.md#the-first-rate).
@@ -49,8 +49,12 @@ The last row is not kept. With few slices a slower path costs time at every hop,
 8.5 s instead of 5.5. On the worst links they took 6.40 s instead of 6.05. Each is one run.
 
 A member also gave the whole share after 6 s without a retired batch. In the simulator under `flood` and `stall` that held for 8 to 22% of the time, so the flooders got more whenever a
-batch was late. That condition is gone. With both changes, the slowest tip of `worst-moving-flood.toml` took 21.0, 19.9 and 21.0 s at three scales, against 20.4, 18.9 and 22.0 s.
+batch was late. 6ca0f685 removed that condition. With both changes, the slowest tip of `worst-moving-flood.toml` took 21.0, 19.9 and 21.0 s at three scales, against 20.4, 18.9 and 22.0 s.
 The simulator shows no gain from either.
+
+**Both changes are reverted.** They also slow honest peers when the links are overloaded. Under a false bandwidth, tips took 31.6 s instead of
+less than 30, which failed `overload_of_links_with_a_false_bandwidth_keeps_90_percent_in_time`. With only the condition restored, it still failed at 31.7 s.
+The runs between machines from 67b02fb0 to a6dea7fe had both changes.
 
 | No clear gain under a flood, in one to four runs | Remark |
 |---|---|

@@ -11,17 +11,14 @@ use crate::fragment::ErasureCode;
 use crate::ids::{GroupIndex, Peer};
 use crate::join::count_path_copies;
 
-/// A peer may use its mean share of this duration at once. It exceeds the longest batch interval.
+/// A peer may use its mean share of this duration at once. It exceeds the batch interval.
 pub const BURST_DURATION: Duration = Duration::from_secs(8);
-/// Replaces [`BURST_DURATION`] while the share follows the load, and so holds the largest open batch. A
-/// flooder spends its whole burst at once, which is what delays a flood's first batches.
-const LOAD_BURST_DURATION: Duration = Duration::from_secs(4);
 /// The copies of each packet that a peer may request beyond the plan, on average.
 pub const REQUEST_COPY_COUNT: f64 = 1.0 / 16.0;
 /// A peer may send this multiple of what the load needs.
 const LOAD_MARGIN: f64 = 1.1;
-/// At any load, a peer keeps this part of its share, because a large batch can arrive before the member
-/// knows its size.
+/// At any load, a peer keeps this part of its share. Its burst thus holds a batch of a full link, which
+/// can arrive before the member knows its size.
 const MIN_SHARE_FRACTION: f64 = 0.5;
 
 /// Returns the copies of each packet that a member may fetch from another as fragments of lane blocks: those
@@ -39,11 +36,6 @@ pub struct LinkShare {
     pub peak_fraction: f64,
     /// The copies of each packet that the receiver needs, unless it catches up.
     needed_copy_count: f64,
-}
-
-/// Returns the time for which a peer may save its [`LinkShare::compute_mean_rate`] under `load`.
-pub fn get_burst_duration(load: Option<f64>) -> Duration {
-    if load.is_some() { LOAD_BURST_DURATION } else { BURST_DURATION }
 }
 
 impl LinkShare {

@@ -21,11 +21,6 @@ impl RateLimit {
         self.full_at = self.full_at.max(now) + cost;
     }
 
-    /// Keeps the available tokens, up to `new_burst`, when that replaces `old_burst`.
-    pub fn change_burst(&mut self, now: Time, old_burst: Duration, new_burst: Duration) {
-        self.full_at = Time((self.full_at.max(now) + new_burst).0.saturating_sub(old_burst));
-    }
-
     /// Consumes `cost` if the ready time for `burst` has come, and returns whether it did.
     pub fn try_consume(&mut self, now: Time, cost: Duration, burst: Duration) -> bool {
         let is_available = self.get_ready_time(burst) <= now;

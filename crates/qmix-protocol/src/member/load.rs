@@ -24,11 +24,8 @@ impl RunningMember {
     /// Only decided batches count, so a faulty peer cannot lower the load.
     pub fn poll_load(&mut self, context: &mut Context) {
         let open_sizes = || self.mixer.iter_input_sizes().filter(|&byte_count| byte_count > 0);
-        let previous_byte_count = self.load.batch_byte_count;
-        self.load.batch_byte_count = open_sizes().max().unwrap_or(previous_byte_count);
-        // The steps of a larger batch are about to arrive.
-        if context.now < self.load.next_update && self.load.batch_byte_count <= previous_byte_count
-        {
+        self.load.batch_byte_count = open_sizes().max().unwrap_or(self.load.batch_byte_count);
+        if context.now < self.load.next_update {
             return;
         }
         // Without a member, the group may need a former flooder, which has no burst left.
@@ -36,6 +33,7 @@ impl RunningMember {
             self.health.select_members(context.own_group(), |_| true) != context.other_members();
         let is_behind = is_member_missing
             || open_sizes().count() > MAX_OPEN_BATCH_COUNT
+            || self.transfers.is_retirement_overdue(context.now)
             || !self.list_missing_data(context).is_empty();
         let interval = context.config.parameters.get_min_batch_interval();
         // A batch of large packets arrives at once, and must not take the whole interval.

@@ -18,7 +18,7 @@ pub use crate::message::transfer::{ChunkSummary, Header, Message, ObjectId, Part
 
 use crate::blob::Blob;
 use crate::context::Context;
-use crate::ids::{BatchNumber, MemberIndex, MemberSet, Peer};
+use crate::ids::{BatchNumber, MemberIndex, MemberSet, Peer, Time};
 use crate::join::get_regular_senders;
 use downloads::Downloads;
 use uploads::Uploads;
@@ -169,6 +169,12 @@ impl Transfers {
             matches!(object, ObjectId::Batch(batch, _) if batch > retired_batch)
                 || is_retained(object)
         });
+    }
+
+    /// Returns whether the group has retired no batch for so long that it may be waiting for a member
+    /// that catches up.
+    pub fn is_retirement_overdue(&self, now: Time) -> bool {
+        self.uploads.budgets.is_retirement_overdue(now)
     }
 
     /// Forgets the silence of all but the `reachable` members, since it says nothing about their speed.

@@ -35,7 +35,7 @@ impl RequestBudgets {
         self.retirement_time = now;
     }
 
-    fn is_retirement_overdue(&self, now: Time) -> bool {
+    pub fn is_retirement_overdue(&self, now: Time) -> bool {
         now.since(self.retirement_time) >= RETIREMENT_TIMEOUT
     }
 

@@ -9,60 +9,40 @@ use tokio::time::{Instant, sleep_until};
 
 #[derive(Debug)]
 pub struct ByteRateLimit {
-    start: Instant,
-    state: Mutex<State>,
-}
-
-#[derive(Debug)]
-struct State {
-    bytes_per_second: f64,
+    bytes_per_second: Mutex<f64>,
     /// Unused capacity is kept for this long.
     burst: Duration,
-    limit: RateLimit,
-}
-
-impl State {
-    fn compute_cost(&self, byte_count: usize) -> Duration {
-        Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second)
-    }
+    start: Instant,
+    limit: Mutex<RateLimit>,
 }
 
 impl ByteRateLimit {
     pub fn new(bytes_per_second: f64, burst: Duration) -> Self {
-        let state = State { bytes_per_second, burst, limit: RateLimit::default() };
-        Self { start: Instant::now(), state: state.into() }
-    }
-
-    fn get_time(&self) -> Time {
-        Time(self.start.elapsed())
+        let bytes_per_second = bytes_per_second.into();
+        Self { bytes_per_second, burst, start: Instant::now(), limit: Mutex::default() }
     }
 
     /// Applies to the bytes that are counted from now on.
     pub fn set_rate(&self, bytes_per_second: f64) {
-        self.state.lock().bytes_per_second = bytes_per_second;
-    }
-
-    /// A longer `burst` adds no capacity at once, and a shorter one delays no bytes.
-    pub fn set_burst(&self, burst: Duration) {
-        let mut state = self.state.lock();
-        let old_burst = std::mem::replace(&mut state.burst, burst);
-        state.limit.change_burst(self.get_time(), old_burst, burst);
+        *self.bytes_per_second.lock() = bytes_per_second;
     }
 
     /// Counts `byte_count` bytes without waiting. Returns the ready time before they were counted.
     pub fn charge_bytes(&self, byte_count: usize) -> Instant {
-        let mut state = self.state.lock();
-        let (ready_time, cost) =
-            (state.limit.get_ready_time(state.burst), state.compute_cost(byte_count));
-        state.limit.consume(self.get_time(), cost);
+        let mut limit = self.limit.lock();
+        let ready_time = limit.get_ready_time(self.burst);
+        limit.consume(Time(self.start.elapsed()), self.compute_cost(byte_count));
         self.start + ready_time.0
     }
 
     /// Counts `byte_count` bytes if those before them are within the limit. Returns whether it did.
     pub fn try_charge_bytes(&self, byte_count: usize) -> bool {
-        let mut state = self.state.lock();
-        let (cost, burst) = (state.compute_cost(byte_count), state.burst);
-        state.limit.try_consume(self.get_time(), cost, burst)
+        let now = Time(self.start.elapsed());
+        self.limit.lock().try_consume(now, self.compute_cost(byte_count), self.burst)
+    }
+
+    fn compute_cost(&self, byte_count: usize) -> Duration {
+        Duration::from_secs_f64(byte_count as f64 / *self.bytes_per_second.lock())
     }
 
     /// Returns whether the counted bytes are within the limit.
@@ -80,23 +60,6 @@ impl ByteRateLimit {
         let ready_time = self.charge_bytes(byte_count);
         if ready_time > Instant::now() {
             sleep_until(ready_time).await;
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn change_of_the_burst_neither_adds_capacity_nor_delays_bytes() {
-        let limit = ByteRateLimit::new(1.0, Duration::from_secs(8));
-        let drain_capacity = || (0..).take_while(|_| limit.try_charge_bytes(1)).count() - 1;
-        for (used_count, burst_seconds, expected_count) in [(0, 4, 4), (0, 8, 4), (7, 4, 1)] {
-            tokio::time::sleep(Duration::from_secs(60)).await;
-            limit.charge_bytes(used_count);
-            limit.set_burst(Duration::from_secs(burst_seconds));
-            assert_eq!(drain_capacity(), expected_count);
         }
     }
 }

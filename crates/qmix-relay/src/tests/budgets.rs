@@ -134,7 +134,7 @@ async fn fast_peer_gets_only_its_share_of_the_downlink() {
 
 /// On a full link of 20 Mbit/s, the peer's share is 600 kB/s.
 #[tokio::test(flavor = "multi_thread")]
-async fn peer_gets_half_of_its_share_and_of_its_burst_while_the_batches_are_small() {
+async fn peer_gets_half_of_its_share_while_the_batches_are_small() {
     const RECEIVER: usize = GROUP_SIZE + 1;
     let (network, start) = (Network::new(), Instant::now());
     let (receiver, probe) = start_relay(&network, RECEIVER, 20).await;
@@ -147,7 +147,7 @@ async fn peer_gets_half_of_its_share_and_of_its_burst_while_the_batches_are_smal
     let throttled_frames = &receiver.get_handle().services.metrics.throttled_frames;
     wait_until("a throttled frame", || throttled_frames.get() > 0).await;
     let byte_count = probe.list_received(GROUP_SIZE, true).len() * SHARD_BYTES;
-    let max_bytes = 300e3 * (4.0 + start.elapsed().as_secs_f64());
+    let max_bytes = 300e3 * (8.0 + start.elapsed().as_secs_f64());
     assert!((byte_count as f64) < max_bytes, "the peer sent {byte_count} bytes");
 }
 

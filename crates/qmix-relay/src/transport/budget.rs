@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use qmix_protocol::context::MemberConfig;
-use qmix_protocol::link_share::{BURST_DURATION, LinkShare, get_burst_duration};
+use qmix_protocol::link_share::{BURST_DURATION, LinkShare};
 use qmix_protocol::{Message, Peer};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -111,9 +111,7 @@ impl ReceiveBudget {
 
     pub fn set_load(&self, load: Option<f64>) {
         let rate = self.share.compute_mean_rate(self.link_rate, load).max(ADJACENT_CONTROL_RATE);
-        let rate_limit = &self.classes[Class::Bulk as usize].rate_limit;
-        rate_limit.set_rate(rate);
-        rate_limit.set_burst(get_burst_duration(load));
+        self.classes[Class::Bulk as usize].rate_limit.set_rate(rate);
     }
 
     /// Waits until a new connection may get its window, which counts as received.

@@ -68,15 +68,9 @@ impl Links {
     }
 
     /// `get_mean_bytes` gets the sender and the bytes per tick of the receiver's link.
-    pub fn set_shares(
-        &mut self,
-        to: NodeIndex,
-        burst_tick_count: f64,
-        get_mean_bytes: impl Fn(NodeIndex, f64) -> f64,
-    ) {
+    pub fn set_shares(&mut self, to: NodeIndex, get_mean_bytes: impl Fn(NodeIndex, f64) -> f64) {
         for (from, budgets) in self.budgets.iter_mut().enumerate() {
             budgets[to].get_allowance(self.tick_count);
-            budgets[to].limits.burst_tick_count = burst_tick_count;
             budgets[to].limits.mean_bytes = get_mean_bytes(from, self.machine_bytes_per_tick[to]);
         }
     }

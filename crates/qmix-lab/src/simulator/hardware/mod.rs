@@ -10,7 +10,7 @@ use std::time::Duration;
 use qmix_protocol::committee::Committee;
 use qmix_protocol::directory::capacity::compute_payload_rate;
 use qmix_protocol::driver::{Job, Work};
-use qmix_protocol::link_share::{BURST_DURATION, LinkShare, get_burst_duration};
+use qmix_protocol::link_share::{BURST_DURATION, LinkShare};
 use qmix_protocol::{Message, Peer};
 
 use super::node::NodeIndex;
@@ -122,8 +122,7 @@ impl Hardware {
 
     pub fn set_load(&mut self, node: NodeIndex, load: Option<f64>) {
         let tick_load = load.map(|load| load * self.scale * TICK_INTERVAL.as_secs_f64());
-        let burst_tick_count = get_burst_duration(load).div_duration_f64(TICK_INTERVAL);
-        self.links.set_shares(node, burst_tick_count, |from, link_bytes| {
+        self.links.set_shares(node, |from, link_bytes| {
             self.shares[from][node].compute_mean_rate(link_bytes, tick_load)
         });
     }
