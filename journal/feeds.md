@@ -136,6 +136,18 @@ hosts took up to 63%. The leg took 0.6 s at the median, **8.5 s at 90% and 50 s 
 
 These three were found by reading, and their gain is not measured.
 
+### Three right shards
+
+In a peak of 20,000 tips/s, 21 tips were late because their readers took 10.2 to 10.6 s for one batch, beside two members with `corrupt_mailbox`.
+A certificate proves only three honest shards, and a part needs four. A reader with three waited for three timeouts, as about 580 mailboxes seem to have done
+in that batch. A wrong shard counted as a fourth sender, so a reader that got one waited for all eight, which is 10 s. This is inferred from the delivery
+times and reproduced in a test. The run does not show why two honest members sent no shard.
+
+Now the reader requests the page from f+1 members after one timeout, and takes whichever is complete first. Its feeds stay open, so a starved reader
+replaces none. It requests nothing while more than f members are sending, since one of them is honest and the link is the limit. Not counting wrong shards
+would still cost 3.75 s, and a cheater could send useless bytes instead. The gain is not measured between machines. A cheater can still delay
+a bucket's further pages by one hedge delay, and the wait for the probe in page mode remains.
+
 ## The simulator
 
 For large batches it counts 1 delay from the fourth honest member, and the time to send 2 copies. It omits TCP, the inbox, and the downloads'

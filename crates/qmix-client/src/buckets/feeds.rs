@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use futures_util::future::select_all;
+use futures_util::future::{Fuse, FusedFuture, select_all};
 use qmix_crypto::BUCKET_ENTRY_BYTES;
 use qmix_protocol::mailbox::{
     FEED_BATCH_COUNT, FeedCode, FeedQuery, LARGE_BATCH_PACKET_COUNT, MAX_WAIT_MS, PartDecoder,
@@ -15,12 +15,13 @@ use qmix_protocol::{BatchNumber, MemberIndex, MemberSet};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::feed::Feed;
-use super::fetcher::Fetcher;
+use super::fetcher::{Fetcher, ReadOutcome, Route};
 use super::latencies::MIN_HEDGE_DELAY;
 use super::progress::ByteCounts;
 use crate::threads::run_sized_computation;
 
-/// If a certified part is incomplete after this time, the reader follows every member.
+/// If a certified part is incomplete after this time, the reader follows every member. If it already
+/// does, and at most f are still sending, it also requests the part's first page.
 pub const FEED_TIMEOUT: Duration = MIN_HEDGE_DELAY;
 /// After this many timeouts a part is given up, unless enough members are sending. That covers the
 /// three round trips of a new connection.
@@ -63,6 +64,8 @@ pub(super) struct FeedReader {
     /// When the first part of the current batch was complete.
     first_part_time: Instant,
     slow_batch_count: u32,
+    /// The last batch of which a requested page arrived before its part. Its further pages are requested too.
+    hedged_batch: BatchNumber,
 }
 
 impl FeedReader {
@@ -79,6 +82,7 @@ impl FeedReader {
             lag_check: (BatchNumber(0), Instant::now()),
             first_part_time: Instant::now(),
             slow_batch_count: 0,
+            hedged_batch: BatchNumber(0),
         }
     }
 
@@ -101,8 +105,8 @@ impl FeedReader {
             && (is_current || !self.feeds.is_empty())
     }
 
-    /// Returns the pages of part `id`, or `None` if its batch must be read from single members from
-    /// there on. The parts of a batch must be read in order.
+    /// Returns the pages of part `id`, or only its first. Returns `None` if the rest of its batch must be
+    /// read from single members. The parts of a batch must be read in order.
     pub async fn read_part(&mut self, id: PartId) -> Option<Vec<VerifiedPage>> {
         let (batch, part_index) = id;
         if part_index == 0 {
@@ -115,6 +119,9 @@ impl FeedReader {
             self.suspensions.retain(|_, end_batch| batch < *end_batch);
             let members = self.choose_members(false);
             self.feeds.retain(|feed| members.contains(feed.member));
+        } else if batch == self.hedged_batch {
+            self.finish_batch(batch, self.first_part_time.elapsed() > SLOW_BATCH_DURATION);
+            return None;
         }
         let Some(pages) = self.decode_part(id).await else {
             self.feeds.clear();
@@ -204,6 +211,8 @@ impl FeedReader {
         // The first expiry only marks the certificate, from which the timeouts count.
         let mut timeout_count = 0;
         let mut is_late = false;
+        let fetcher = self.fetcher.clone();
+        let mut page_request = std::pin::pin!(Fuse::terminated());
         while self.open_feeds(batch, is_late) {
             let awaited_members = self.list_followed_members().difference(answered_members);
             if awaited_members.is_empty() {
@@ -235,8 +244,13 @@ impl FeedReader {
                         return pages;
                     }
                 }
+                ReadOutcome::Pages(pages) = &mut page_request => {
+                    self.hedged_batch = batch;
+                    return Some(pages);
+                }
                 () = &mut timer => {
-                    let sender_count = answered_members.len() + byte_counts.take_sending_members(&group, awaited_members).len();
+                    let sending_count = byte_counts.take_sending_members(&group, awaited_members).len();
+                    let sender_count = answered_members.len() + sending_count;
                     let is_stalled = sender_count < self.code.get_required_count(&group.committee);
                     if group.get_latest_batch() < batch
                         || timeout_count >= if is_stalled { MIN_FEED_TIMEOUT_COUNT } else { MAX_TIMEOUT_COUNT }
@@ -246,6 +260,16 @@ impl FeedReader {
                     if timeout_count == 1 {
                         awaited_members.iter().for_each(|member| self.fetcher.requests.record_failure(member));
                         is_late = true;
+                    }
+                    // A certificate proves only f+1 honest shards, and f members may send wrong or useless bytes.
+                    if is_late
+                        && page_request.is_terminated()
+                        && sending_count <= group.committee.fault_count()
+                        && self.choose_members(true).difference(self.list_followed_members()).is_empty()
+                    {
+                        let page_index = self.code.get_page_range(&group.committee, id.1).start;
+                        let query = fetcher.build_query(batch, page_index, 1);
+                        page_request.set(fetcher.fetch_pages(query, Route::Hedged(answered_members)).fuse());
                     }
                     timeout_count += 1;
                     timer = Box::pin(sleep(FEED_TIMEOUT));

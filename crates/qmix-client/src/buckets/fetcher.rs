@@ -44,6 +44,8 @@ pub(super) enum Route {
     Striped,
     /// A result of [`Fetcher::prefetch_pages`].
     Prefetched(Request),
+    /// f+1 members at once, for a page that is already late. The given members come first.
+    Hedged(MemberSet),
 }
 
 enum Answer {
@@ -109,7 +111,12 @@ impl Fetcher {
         let last_due_batch = BatchNumber(query.batch.0 + u64::from(query.batch_count) - 1)
             .min(self.group.get_latest_batch().previous().unwrap_or_default());
         let is_long_poll = matches!(route, Route::LongPoll);
-        let members = self.requests.list_members(!is_long_poll);
+        let mut members = self.requests.list_members(!is_long_poll);
+        let (mut attempt_count, mut backoff_factor): (usize, u32) = (1, 1);
+        if let Route::Hedged(preferred_members) = route {
+            members.sort_by_key(|&member| !preferred_members.contains(member));
+            attempt_count += fault_count;
+        }
         let first = match route {
             Route::Prefetched(request) => request,
             _ => self.requests.start_request(members[0], query, Instant::now(), REQUEST_TIMEOUT),
@@ -123,7 +130,6 @@ impl Fetcher {
         let mut deletions = Vec::new();
         // `None` until the batch is known to exist, as a long poll is silent until then.
         let mut hedge_start: Option<Instant> = None;
-        let (mut attempt_count, mut backoff_factor): (usize, u32) = (1, 1);
         let mut byte_counts = ByteCounts::new(&self.group);
         let mut ticks = interval(HEDGE_CHECK_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);

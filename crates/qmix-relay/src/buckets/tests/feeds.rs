@@ -193,6 +193,35 @@ async fn late_copy_is_requested_from_all_members_after_one_timeout() {
     .await;
 }
 
+/// Two cheaters and three honest members can certify a batch, which gives only three right shards.
+#[tokio::test]
+async fn part_with_three_right_shards_is_read_from_pages_after_one_timeout() {
+    for entry_count in [LARGE_ENTRY_COUNT, 5 * PAGE_ENTRY_COUNT] {
+        let mut group = start_group();
+        run_with_paused_clock(async {
+            let client = group.connect_client();
+            let mut reader = group.start_reader(client.clone(), 1);
+            expect_large_batch(&mut group, &mut reader, LARGE_ENTRY_COUNT).await;
+            wait_for_feeds(&group, MEMBER_COUNT).await;
+            // The first two members in the reader's order cheat, and the next two lack the batch.
+            let order = Vec::from_iter(client.member_order.iter().map(|member| member.index()));
+            alter_shards(&group, order[0]);
+            group.set_behavior(order[1], Behavior::Stall);
+            let entries =
+                add_batch(&mut group, entry_count, true, &[&order[..2], &order[4..]].concat());
+            client.wait_until_certified(BatchNumber(2)).await;
+            spawn_blocking(|| std::thread::sleep(FEED_TIMEOUT / 2)).await.unwrap();
+            if entry_count == LARGE_ENTRY_COUNT {
+                group.set_behavior(order[0], Behavior::Stall);
+            }
+            advance(FEED_TIMEOUT + Duration::from_millis(1)).await;
+            expect_entries(&group, &mut reader, &entries).await;
+            assert_eq!(count_feed_requests(&group), MEMBER_COUNT);
+        })
+        .await;
+    }
+}
+
 #[tokio::test]
 async fn member_with_a_wrong_shard_is_not_followed_again() {
     let mut group = start_group();
