@@ -119,3 +119,73 @@ I had estimated 58% use of the client machines, from the peak's run on machines 
 
 At 30 tips/s on a busy machine, a tip then took 3.9 ms of the clients' processor time instead of 5.6, in one run each. What remains is spread over TLS, Ed25519 and sealing.
 The tunnel and the kernel are over a third of a client machine's work, so the lab cannot halve its cost without changing its traffic.
+
+## The second rehearsal (a6dea7fe)
+
+Does the cheaper generator keep up, and what breaks then? 126 machines of three cores ran two relays each, and 44 such machines the clients. None had AVX-512.
+
+**It failed, but lost nothing.** Through the rise, the peak, the power cuts and the site's loss, all 803,441 tips were saved, and 148 took over 30 s, up to 32.1 s.
+
+| Seconds of a tip | Half | 90% | 99% | Last | Limit |
+|---|---|---|---|---|---|
+| from submission to receipt | 2.9 | 16.8 | 31.4 | 45.9 | 3.3 |
+| from receipt to inbox | 16.5 | 23.2 | 31.2 | 102.3 | 8.4 |
+| in all | 20.4 | 36.4 | 50.4 | 123.2 | 11.7 |
+| from publication to inbox | 0.7 | 1.5 | 3.4 | 79.1 | 0.3 |
+
+| Seconds from a batch's first report until an honest member had | Half | 90% | 99% | Last | Limit |
+|---|---|---|---|---|---|
+| entry decision | 1.1 | 1.3 | 2.5 | 5.6 | 0.9 |
+| entry layers | 5.1 | 8.2 | 12.0 | 19.1 | 2.4 |
+| entry certificate | 5.6 | 8.8 | 12.7 | 19.3 | 2.7 |
+| middle decision | 7.1 | 10.6 | 14.7 | 20.9 | 3.8 |
+| middle layers | 9.5 | 14.1 | 19.9 | 27.3 | 4.1 |
+| middle certificate | 10.0 | 14.7 | 20.9 | 27.6 | 4.5 |
+| exit decision | 11.6 | 16.6 | 22.6 | 29.1 | 5.6 |
+| exit layers | 14.2 | 20.5 | 27.5 | 32.2 | 6.0 |
+| exit certificate | 15.1 | 21.5 | 29.1 | 33.4 | 6.3 |
+
+The limits are for the median, with instant machines and unlimited bandwidth. That of a batch is the link delay on its measured critical path. A receipt takes 4 delays, whose mean is 326 ms, and a tip waits for half of the batch interval of 3.5 s. A source adds 6 such delays, and a newsroom 1.
+
+| Share of a relay machine (126 in all) | Mean | 90th percentile | Highest |
+|---|---|---|---|
+| Relays computing | 27% | 37% | 43% |
+| Other work | 18% | 26% | 30% |
+| Taken by the host | 4% | 9% | 25% |
+| Waiting for the disk | 0% | 1% | 1% |
+| Idle | 50% | 79% | 91% |
+| Sending, of its relays' bandwidth | 14% | 21% | 35% |
+
+| Critical path of 1253 of 1253 batches, mean s | Total | Link delay | Waiting for the link | Computing | Waiting for a core | Disk | Timers | Unexplained |
+|---|---|---|---|---|---|---|---|---|
+| entry | 5.57 | 2.25 | 0.39 | 0.47 | 2.30 | 0.02 | 0.13 | 0.01 |
+| middle | 4.40 | 1.74 | 0.49 | 0.49 | 1.60 | 0.00 | 0.04 | 0.05 |
+| exit | 5.56 | 1.90 | 0.59 | 0.52 | 2.20 | 0.07 | 0.04 | 0.23 |
+| all | 15.53 | 5.89 | 1.47 | 1.49 | 6.09 | 0.10 | 0.21 | 0.29 |
+| all, in the slowest tenth of the batches | 24.99 | 6.23 | 1.95 | 1.74 | 14.07 | 0.25 | 0.35 | 0.40 |
+| all, in the slowest: batch 4 of cascade 10 | 33.28 | 7.63 | 1.77 | 2.84 | 19.73 | 0.69 | 0.62 | 0.00 |
+
+| Phase | Seconds | Packets/s accepted | Tips | Saved | Slowest receipt | To the inbox: half / 99% / last | Lost | Late | Cascades with most | Exempt | Result |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| quiet | 0 to 20 | 71 | 1895 | 100.000% | 7.6 | 15.2 / 20.1 / 21.8 | 0 | 0 |  | 0 | passed |
+| rise | 20 to 60 | 3096 | 150525 | 100.000% | 8.8 | 18.1 / 28.0 / 32.1 | 0 | 129 | 109 in 1, 20 in 8 | 0 | FAILED |
+| peak | 60 to 150 | 5135 | 450617 | 100.000% | 7.9 | 16.1 / 25.1 / 30.8 | 0 | 12 | 12 in 2 | 0 | FAILED |
+| peak, healthy client machines | | | 446850 | 100.000% | 7.9 | 16.1 / 25.1 / 30.8 | 0 | 12 | 12 in 2 | 0 | FAILED |
+| site lost | 150 to 190 | 5084 | 200404 | 100.000% | 10.5 | 17.4 / 25.1 / 31.9 | 0 | 7 | 7 in 8 | 0 | FAILED |
+| site lost, healthy client machines | | | 189813 | 100.000% | 10.5 | 17.4 / 25.1 / 29.3 | 0 | 0 |  | 0 | passed |
+| cover and replies | 190 to 270 | 7541 | 400965 | 99.874% | 21.0 | 20.3 / 34.1 / 47.2 | 0 | 9386 | 5892 in 10, 1323 in 0, 850 in 11 | 0 | FAILED |
+| cover and replies, healthy client machines | | | 348133 | 100.000% | 11.0 | 20.2 / 33.4 / 43.6 | 0 | 6587 | 4971 in 10, 814 in 0, 598 in 11 | 0 | FAILED |
+| 11,250 packets/s | 270 to 330 | 9677 | 383509 | 97.528% | 35.7 | 24.0 / 44.1 / 123.2 | 0 | 76835 | 10445 in 11, 9902 in 8, 7746 in 7 | 0 | FAILED |
+| 11,250 packets/s, healthy client machines | | | 124891 | 100.000% | 8.6 | 21.4 / 33.1 / 38.9 | 0 | 4936 | 2781 in 8, 2084 in 10, 52 in 0 | 0 | FAILED |
+| 13,000 packets/s | 330 to 370 | 6301 | 353156 | 51.581% | 45.9 | 37.2 / 91.5 / 117.6 | 0 | 144158 | 20015 in 5, 16561 in 4, 15925 in 7 | 0 | FAILED |
+| 13,000 packets/s, healthy client machines | | | 0 | 0.000% | 0.0 | 0.0 / 0.0 / 0.0 | 0 | 0 |  | 0 | FAILED |
+| 15,000 packets/s | 370 to 410 | 5198 | 433641 | 35.467% | 45.5 | 36.4 / 59.2 / 79.5 | 0 | 120490 | 14527 in 7, 14480 in 2, 12990 in 3 | 0 | FAILED |
+| 15,000 packets/s, healthy client machines | | | 0 | 0.000% | 0.0 | 0.0 / 0.0 / 0.0 | 0 | 0 |  | 0 | FAILED |
+
+- **The relays' processors break first.** The slowest tenth of the batches waited 14 s for a core, although the hosts took little. These machines
+  carry about 750 packets/s per cascade, and 500 Mbit/s lets a cascade admit 1,393. The open set follows that rate, so only 10 cascades were open when the cover began.
+  The relays should state less, or have more cores.
+- **The generator saturates from about 9,500 packets/s,** and then runs out of descriptors. So the last two phases do not show whether the network keeps its throughput.
+- **The rise has no margin.** Of its 129 late tips, 109 were in one of the two cascades that carried it until the reserves opened.
+
+`reserve/epoch-change.toml` ran on the same machines. All 177,533 tips were saved, but **355 took over 30 s**, up to 34.2 s, and 316 of them were in cascade 0.
