@@ -231,3 +231,8 @@ The slowest member was relay-3-2-3, on machine 136. It held each batch for 1.02 
 - One took 30.2 s in the flooded cascade, just after the flood's onset. Tips of those seconds have no margin.
 - The slowest receipt fell from 29 to 8.5 s, and no source was refused for good.
 - The typical tip takes 1.7 times its limit. Of a batch's 12.5 s, 3.1 s wait for links and 1.9 s for a core.
+
+## With the page request for a late part
+
+Does the peak pass once a reader no longer waits 10 s for a fourth shard, and with the peers' burst back at 8 s? Only the whole run had enough readers and
+batches to show that wait. The method is the same.
