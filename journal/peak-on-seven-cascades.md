@@ -236,3 +236,74 @@ The slowest member was relay-3-2-3, on machine 136. It held each batch for 1.02 
 
 Does the peak pass once a reader no longer waits 10 s for a fourth shard, and with the peers' burst back at 8 s? Only the whole run had enough readers and
 batches to show that wait. The method is the same.
+
+**It failed: 7,993 tips (0.13%) took over 30 s from their submission, and the slowest 33.9 s.** The build was 0216eee0, again on machines without AVX-512. All 6,200,804
+tips were saved, none was lost, repeated or altered, and each arrived within 29.4 s of its receipt.
+
+| Seconds of a tip | Half | 90% | 99% | Last | Limit |
+|---|---|---|---|---|---|
+| from submission to receipt | 2.6 | 3.6 | 4.9 | 8.9 | 1.7 |
+| from receipt to inbox | 15.5 | 19.2 | 23.7 | 29.4 | 8.0 |
+| in all | 18.2 | 22.3 | 26.8 | 33.9 | 9.7 |
+| from publication to inbox | 0.8 | 1.3 | 2.3 | 4.6 | 0.2 |
+
+| Seconds from a batch's first report until an honest member had | Half | 90% | 99% | Last | Limit |
+|---|---|---|---|---|---|
+| entry decision | 1.1 | 1.5 | 3.7 | 4.5 | 0.9 |
+| entry layers | 4.6 | 6.7 | 12.8 | 17.6 | 2.4 |
+| entry certificate | 5.3 | 7.5 | 13.3 | 17.2 | 2.7 |
+| middle decision | 6.9 | 9.5 | 15.4 | 18.8 | 3.6 |
+| middle layers | 8.8 | 11.7 | 17.2 | 21.5 | 4.1 |
+| middle certificate | 9.4 | 12.3 | 17.4 | 21.6 | 4.4 |
+| exit decision | 11.0 | 14.3 | 19.8 | 23.3 | 5.4 |
+| exit layers | 13.0 | 16.5 | 20.9 | 24.8 | 5.7 |
+| exit certificate | 13.8 | 17.3 | 22.2 | 26.0 | 6.1 |
+
+The limits are for the median, with instant machines and unlimited bandwidth. That of a batch is the link delay on its measured critical path. A receipt takes 4 delays, whose mean is 172 ms, and a tip waits for half of the batch interval of 3.5 s. A source adds 6 such delays, and a newsroom 1.
+
+| Share of a relay machine (147 in all) | Mean | 90th percentile | Highest |
+|---|---|---|---|
+| Relays computing | 24% | 31% | 41% |
+| Other work | 11% | 17% | 20% |
+| Taken by the host | 5% | 13% | 46% |
+| Waiting for the disk | 0% | 1% | 1% |
+| Idle | 59% | 72% | 86% |
+| Sending, of its relays' bandwidth | 32% | 46% | 56% |
+
+| Critical path of 685 of 686 batches, mean s | Total | Link delay | Waiting for the link | Computing | Waiting for a core | Disk | Timers | Unexplained |
+|---|---|---|---|---|---|---|---|---|
+| entry | 5.12 | 2.31 | 1.08 | 0.35 | 1.14 | 0.02 | 0.22 | 0.00 |
+| middle | 3.90 | 1.66 | 1.14 | 0.35 | 0.69 | 0.00 | 0.03 | 0.02 |
+| exit | 4.56 | 1.87 | 1.35 | 0.42 | 0.74 | 0.09 | 0.03 | 0.05 |
+| all | 13.58 | 5.83 | 3.57 | 1.12 | 2.58 | 0.12 | 0.29 | 0.08 |
+| all, in the slowest tenth of the batches | 19.34 | 6.24 | 5.87 | 1.23 | 4.88 | 0.16 | 0.69 | 0.26 |
+| all, in the slowest: batch 32 of cascade 4 | 25.52 | 5.71 | 8.61 | 1.30 | 9.52 | 0.29 | 0.08 | 0.00 |
+
+| Critical path of cascade | Half | Last | Slowest member | Its seconds per batch | Of those, for a core | Taken by its host |
+|---|---|---|---|---|---|---|
+| 0 | 16.7 | 22.6 | relay-0-0-3 | 1.06 | 0.59 | 4% |
+| 1 | 13.8 | 19.0 | relay-1-2-0 | 0.71 | 0.24 | 5% |
+| 2 | 15.5 | 17.9 | relay-2-0-0 | 0.80 | 0.27 | 11% |
+| 3 | 13.1 | 19.0 | relay-3-1-2 | 1.07 | 0.37 | 1% |
+| 4 | 12.1 | 25.5 | relay-4-0-4 | 2.64 | 1.58 | 46% |
+| 5 | 9.9 | 14.4 | relay-5-2-0 | 0.55 | 0.15 | 3% |
+| 6 | 14.1 | 20.7 | relay-6-0-2 | 0.90 | 0.59 | 22% |
+
+| Slowest from publication to inbox | Half | 99% | Last | Published at | Machine | Taken by its host |
+|---|---|---|---|---|---|---|
+| mailbox 4, cascade 3 | 1.6 | 4.4 | 4.6 | 116 s | 191 | up to 56% |
+| mailbox 0, cascade 3 | 1.6 | 4.1 | 4.3 | 136 s | 187 | up to 59% |
+| mailbox 1, cascade 3 | 1.6 | 4.1 | 4.2 | 136 s | 188 | up to 36% |
+| mailbox 34, cascade 3 | 1.3 | 3.8 | 4.1 | 136 s | 189 | up to 48% |
+| mailbox 7, cascade 3 | 1.6 | 4.0 | 4.0 | 136 s | 194 | up to 49% |
+
+The slowest member was relay-4-0-4, on machine 25. It held each batch for 2.64 s, and the median member for 0.38 s: 0.98 s for its links, 0.05 s computing, 1.58 s for a core and 0.02 s for its disk. Its host took 46% of the machine's processor time.
+
+**A client machine was starved, so the tips' times may not be the network's** (1 findings): machine 173: steal_percent reached 55, from 260 s on.
+
+**What stands in the way.**
+
+- The readers' wait is gone: the last leg took at most 4.6 s.
+- 7,836 of the late tips were in cascade 4, where the host of an honest entry member took 46%. The controller aims at the 30 s from the receipt, which held, and
+  a slow receipt adds up to 9 s. With 7% of headroom, the other cascades can take little of its load.
+- 157 were in the flooded cascade, against one with the shorter burst. The machines differed too.
