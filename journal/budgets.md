@@ -85,3 +85,52 @@ first second.
 
 The timed simulator then had no downlink budget, and shared a link equally among its paths. It predicted 26.5 s for `fast-cheaters`,
 17.2 s for `slow-links-flood` and 27.9 s for `slow-links-stall`.
+
+## The budgets at release 0.5
+
+### Received data
+
+A packet causes the same transfers whichever members fail. So a member can compute each peer's **share**: the fraction
+of its bandwidth that this peer needs when the cascade is fully loaded. It reads the peer's messages no faster than
+that, and QUIC's flow control then stops the peer from sending more.
+
+A peer gets 1.1 times what the open batches need, and at least half of its share. It may save up 8 s of that and use it at
+once. A member that is catching up, or cannot reach another, gives the whole share. The metric
+`qmix_throttled_frames_total` counts the messages that had to wait.
+
+| Peer | Share for bulk messages | Flow control window, at most 64 MiB | Control messages |
+|---|---|---|---|
+| In the same group | 4.3%, plus 6.5% for each half of a step that the peer sends to the member | 0.23 s of the bandwidth | 512 kB/s |
+| In the previous group | 4.3% | 0.1 s of the bandwidth | 64 kB/s |
+| In the next group | 64 kB/s | 45 kB | 64 kB/s |
+
+Each new connection starts with a full window, which is charged to the peer's share, so reconnecting gains nothing. A
+peer that ignores flow control can flood the link as any outsider can, and qmix
+does not protect against that.
+
+### Sent data
+
+One scheduler keeps everything that a relay sends within its bandwidth. Queues thus form in the relay, which knows their
+priorities, and not in a router. Control messages, parity and HTTPS writes of up to 8 KiB count against the
+bandwidth but never wait. Three classes of traffic divide the rest, and each may use what the others leave:
+
+| Class | Part of a full link | Order within the class |
+|---|---|---|
+| Blocks and shards, up to each peer's share | 75% | Lane blocks first, then the oldest batch, and within it the lowest sum of layer and slice, whichever peer it is for |
+| Longer HTTPS responses, such as newsrooms' downloads | 20%; what it leaves unused goes first later, for up to 0.5 s | Round robin among connections |
+| Shards that are fetched or requested again, whole copies, and data beyond a peer's share | 5% | Round robin among peers |
+
+A shard that is requested again follows all first sends to the same peer. The exception is a shard of an open batch that
+was lost with a connection: it keeps its position among them, because the peer's later batches wait for it.
+
+A new connection starts at a third of the slower member's bandwidth within a group, and at a
+seventh for a handoff. Congestion control adjusts the rate from there, but goes below half of it only after five
+round trips in a row with congestion. A connection keeps to its rate at any round trip,
+in bursts of 3 ms, or of up to 8 ms after a pause.
+
+The connections then take turns, ten datagrams at a time, so that together, with parity and retransmissions, they are never
+more than about 10 ms ahead of the link.
+
+A peer may fetch the blocks of 2.5 lanes in the first class. In the last one it gets a sixteenth of a copy of the admitted
+packets, and 12 s of a whole copy at once. After 6 s without a retired batch, it gets any amount. That class's bytes are
+therefore charged twice, which leaves half of its allotment unused and lets a router's queue drain.

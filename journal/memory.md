@@ -247,3 +247,45 @@ The sizing covers more than the lab attacks at once. It was a line to 8 GB at 2,
 | The sizing, which is now a line to 8 GB at 4,500 | 4.8 | 5.7 | 7.1 |
 
 So a flood of connections beside all other attacks can still exceed 4 GiB. A limit that fits would leave clients almost nothing, and an exit relay has 4,000 newsrooms.
+
+## The bounds at release 0.5
+
+Each peer has its own buffers, so one that floods or does not read delays no other. A peer's new connection replaces its
+old one, and a closed connection's buffers are freed at once.
+
+| Buffer | Bound for each peer |
+|---|---|
+| Datagrams that are put in order or kept for repairs | 13 MiB |
+| Datagrams that QUIC has read and not yet decrypted | What one poll of the socket yields, which is a few MiB for all peers together. quinn's queue has no limit, but the thread that fills it empties it before it reads again. |
+| Received data that QUIC still holds | One flow control window. Data in small pieces can take up to 2.5 times that much memory. |
+| Received messages that wait to be processed | Bulk: one window, but at least 4.1 MiB. Control: 2 MiB. |
+| Shards of objects whose size the member does not know yet | One fragment of the packets that the cascade admits in 10 s, at its highest rate since the relay started, with their cover: 20 MiB at an `admission_rate` of 942, 35 MiB at 2,006, 63 MiB at 4,000, and at most 64 MiB. The sender of a direct join gets twice that, and headers may take 512 KiB more. Shards that are sent without a request and requested ones each have this bound. |
+| Uncertified lane blocks, in the entry group | Twice `max_lane_backlog` packets for each open epoch |
+| Messages that wait to be sent | 32 MiB of control messages, 64 MiB inside QUIC, and one chunk of a whole copy. Up to 512 MiB of blocks and shards are queued by reference, without a copy. |
+
+A member knows an object's size from its batch, or once three senders agree on the object's header. It drops the shards
+that exceed the bound before then, and requests them again if it needs them. When a peer that has exceeded it
+resynchronizes, the member also drops what it holds of such shards, since they may be junk. It likewise drops a sender's
+shards of an object if they leave no room for the fragment that three senders have attested.
+
+Most of the remaining memory is the member's own fragments, which it keeps until their batch is retired. It therefore
+grows with the number of packets in flight.
+
+While a disk write fails, or 256 MiB wait for a slow disk, the member is suspended and refuses its peers' connections, so
+nothing accumulates. It catches up once its writes succeed. A relay also syncs one byte every second, so that it notices a
+hung disk between batches.
+
+Clients have these bounds, whatever their number and however they split their data. Shares are of the machine's memory,
+counted as at least 4 GB.
+
+| Data | Bound |
+|---|---|
+| Connections | A quarter, at 128 KiB each, and at most 30,000. Beyond it, the relay closes the oldest of the address that has the most. |
+| Open HTTP/2 streams | A sixteenth, at 16 KiB each, and at most 512 MiB |
+| Uploaded directory files | 64 MiB. One upload and one download are verified at a time, in up to 100 MiB each. |
+| Bucket replies that are being read | 16 from the disk and 16 from the archive for each cascade, of about 2 MiB each |
+| Unsent responses of 64 KiB or more | 64 MiB of memory. Further ones wait in a temporary file in the data directory, and take about 100 KiB of buffers each. With under 4 GiB of free disk space, they stay in memory. |
+| Requests of 4 KiB or more, and unsent responses of 16 KiB or more, in memory or in that file | An eighth, and at most 1 GiB. Beyond it, the relay closes the connections with the oldest ones. |
+
+With 4 GB and one cascade, these add up to 2.1 GB. Pending writes add 0.3 GB, and six cheating peers about 1.4 GB at
+1,000 tips/s, or 2 GB at 3,500.
