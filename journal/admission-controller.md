@@ -175,3 +175,27 @@ from the real overload, and raised the other mean limits by only 3 to 4%. The de
 
 The model's groups work on one batch at a time, which is unfavorable to the correction for the work in progress. A further attempt needs a model
 of concurrent batches, or a group's report of its progress within a batch.
+
+## The rules at release 0.5
+
+**The controller** limits all lanes together to the slowest group's measured throughput. That limit is a tenth lower for each second by which
+the prediction exceeds 23 s, and higher below. It also applies to an overridden `admission_rate`.
+
+- **Cheaters cannot start it.** A group counts as slow only when its batches take longer than two stalling members can cause:
+  5.9 to 6.6 s, depending on the delay. A member's own measurement of its processor or disk counts only if the
+  group has no quorum of faster members. A gateway applies the third lowest of the members' limits, and allows other lanes the
+  third highest.
+- **The limit is at least 286 tips/s, or 0,** so that nobody can thin a batch to a few senders by delaying links. It is 0 only
+  if two batches in a row were slow, one is late, or three members of a group find themselves slow. The entry then sends one batch of only
+  cover at a time, until one is fast enough.
+- **Sources learn it before they post.** A posted packet cannot move to another cascade, so a lane takes one more second of the
+  unlimited rate after its health checks fail.
+
+While the load reaches the limit, the entry members raise an alarm in their logs and in `qmix status`, such as
+`the cascade limits new tips, which would be late; members [4] of group 2 have a slow processor`. It covers the groups that cause the limit, and a member names only itself:
+
+| Its... is slow | If |
+|---|---|
+| `disk` | Three writes in a row took over 200 ms each. |
+| `processor` | It has been peeling for over half of the last seconds. |
+| `link` | The shards of three peers arrived over 3 s after their headers. |

@@ -85,3 +85,38 @@ The kernel counted each relay's IP bytes, in a network of three cascades without
 
 The counter sees one header for several coalesced datagrams, so it is up to 7% low. An open cascade sends such a batch every 3.5 s, which is about 30 Mbit/s for the mean relay, or 10 TB in 30 days.
 With 2 of 24 cascades open, the mean is 0.9 TB. The busiest relay of `docs/performance.md`, at 48 Mbit/s, would give 1.4 TB.
+
+## Measurements at release 0.5
+
+This runs the real state machines of 336 entry members, with delays of 50 to 300 ms, under each of five attacks by two members
+of every group. Cascades and sources are fluid models: a cascade admits 942 tips/s, and takes 2 to 4.8 s to open.
+
+```sh
+cargo test -p qmix-protocol --test open_set -- --ignored --nocapture
+```
+
+| Case, with 48 cascades | Result over the five attacks |
+|---|---|
+| 400 to 20,000 tips/s in 20 s | 99.9% wait at most 4 s for a cascade |
+| The same in 1 s | 9 to 11 s |
+| The same in 20 s, beside 2 million open pages | None waits |
+| A coordinator and the next reserve die | Replaced after 6.7 to 7.9 s |
+| Both coordinators die while others are open | 8.9 to 9.6 s |
+| Calm after the peak | Two cascades and the default interval after 16 to 18 minutes, without a reopening |
+
+These are single runs with real relays and two cheaters in every group. [The journal](stand-in.md) has the last two in full.
+
+| Scenario in `scenarios/` | Result |
+|---|---|
+| `reserve/failover.toml`: 84 relays on one machine, 40 tips/s | The replacement issued receipts 6 s after the kill, and every tip was saved. Its batches had 39 to 91 senders, where 70 are usual. |
+| `reserve/surge.toml`: 21 machines, 8 to 400 tips/s in 20 s, twice | Every tip was saved, and the slowest took 18.9 s. The first batch after an opening had 173 senders or more, and the last five before a closing 27 or more, where 40 are usual. |
+| `reserve/step.toml`: 12 cascades, 200 pages, 100 to 5,000 tips/s in 1 s | Every tip had a receipt within 13 s. |
+| `scale/stand-in-quarter.toml`: the same rise in 20 s | Every tip of the rise was saved. Of those with healthy client machines, **0.5% took over 30 s**, all in a flooded cascade. |
+
+A closed cascade's relay sends 0.16 to 0.27 Mbit/s. With 24 cascades and 10 tips/s, the mean relay sends 0.9 TB a month ([method](#traffic)).
+
+This takes real relays through a rotation and the authority's operations:
+
+```sh
+cargo test -p qmix --test operators reserve -- --ignored
+```
