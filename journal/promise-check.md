@@ -164,7 +164,7 @@ No new way to lose, repeat, alter or trace a tip turned up, and no deadlock, inc
 | `entry/tests/admission.rs`, against 234f9f1 | Stricter: the same assertions on the worse of the old sources and those that obey health checks |
 | `entry/tests/drain.rs` | Stricter: packets in flight now cover `Draining` too |
 | `tests/promise_check` | As strict: the window is still 5 to 9 s after the failure. But **`test_tip_posted_during_an_outage_is_detected` now fails** (run), because its outage still lasts 14 s. `.ci/run` includes it. |
-| `overload.toml` | Stricter, with the 6 s timeout restored. It **failed** in the lead's run `h3-overload`: 10,249 late tips, at most 32.8 s, and 1,222 of the required 1,350 tips/s. |
+| `overload.toml` | Stricter, with the 6 s timeout restored. It **failed** in a later run: 10,249 late tips, at most 32.8 s, and 1,222 of the required 1,350 tips/s. |
 | `false_manifests.rs`, against e89fb55 | **Weaker.** It forbade any saturation, and now allows `Apparent`. No assertion on refusals or latency replaces that. |
 
 ## Check of 1ee2eb1
