@@ -8,6 +8,9 @@ use anyhow::{Context, Result};
 use qmix::devnet::RelayId;
 use serde::{Deserialize, Serialize};
 
+/// The `reason` of an [`Event::Refusal`] that is not the network's.
+pub const SKIP_REASON: &str = "the load generator was saturated, and did not send the tip";
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Event {

@@ -49,6 +49,9 @@ enum Command {
         /// A site, or a machine by its index, that was destroyed or cut off at this time of the load.
         #[arg(long = "failure", value_name = "TARGET=SECONDS")]
         failures: Vec<DeclaredFailure>,
+        /// Limits the time table to one phase, or to a range of them. The checks still cover all tips.
+        #[arg(long, value_name = "FIRST[..LAST]")]
+        table_phases: Option<String>,
         #[command(flatten)]
         outputs: OutputArguments,
     },
@@ -113,13 +116,11 @@ fn run_command(command: Command) -> Result<bool> {
         Command::RunMachine { scenario, arguments } => {
             run_machine(&Scenario::load(&scenario)?, &arguments).map(|()| true)
         }
-        Command::Merge { scenario, inputs, failures, outputs } => {
-            let report = merge_histories(
-                &Scenario::load(&scenario)?,
-                &inputs,
-                &failures,
-                outputs.history.as_deref(),
-            )?;
+        Command::Merge { scenario, inputs, failures, table_phases, outputs } => {
+            let (scenario, history_path) = (Scenario::load(&scenario)?, outputs.history.as_deref());
+            let seconds =
+                table_phases.map(|names| scenario.find_phase_seconds(&names)).transpose()?;
+            let report = merge_histories(&scenario, &inputs, &failures, history_path, seconds)?;
             publish_report(&report, outputs.report)
         }
         Command::Clients(arguments) => run_client_process(&arguments).map(|()| true),

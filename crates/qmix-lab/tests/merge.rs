@@ -4,10 +4,12 @@ use std::fs;
 use std::time::Instant;
 
 use qmix_crypto::Digest;
-use qmix_lab::report::{DelayModel, MachineRow, Report, ViolationKind};
+use qmix_lab::history::SKIP_REASON;
+use qmix_lab::report::{DelayModel, MachineRow, PacketCounts, Report, ViolationKind};
 use qmix_lab::runner::machines::{Machine, MachinesFile, Placement, Role};
 use qmix_lab::runner::merge::merge_histories;
 use qmix_lab::runner::record::{Header, Record, Recorder, TABLE_INTERVAL, get_history_path};
+use qmix_lab::runner::replies::ReplyResults;
 use qmix_lab::runner::table::{Row, Table};
 use qmix_lab::scenario::Scenario;
 use qmix_lab::workload::{PlannedTip, Workload, derive_rng};
@@ -68,12 +70,22 @@ impl Run {
     /// `list_records` returns further records for a machine.
     fn write_histories_with(
         &self,
+        draw_delay: impl FnMut(&PlannedTip) -> Option<f64>,
+        list_records: impl Fn(usize) -> Vec<Record>,
+    ) {
+        self.write_histories_without(|_| false, draw_delay, list_records);
+    }
+
+    /// The tips for which `is_omitted` holds get no receipt and no delivery.
+    fn write_histories_without(
+        &self,
+        is_omitted: impl Fn(&PlannedTip) -> bool,
         mut draw_delay: impl FnMut(&PlannedTip) -> Option<f64>,
         list_records: impl Fn(usize) -> Vec<Record>,
     ) {
         let mut rng = derive_rng(1, "rows");
         let mut rows = vec![[Vec::new(), Vec::new()]; self.placement.machine_count];
-        for tip in self.iter_tips() {
+        for tip in self.iter_tips().filter(|tip| !is_omitted(tip)) {
             let [source, newsroom] = self.get_machines(&tip);
             let row = Row { tip: tip.index as u32, ..Row::default() };
             rows[source][0].push(Row {
@@ -110,8 +122,14 @@ impl Run {
     }
 
     fn merge_histories(&self, failures: &[&str]) -> Report {
+        self.merge_with_table_phases(failures, None)
+    }
+
+    fn merge_with_table_phases(&self, failures: &[&str], phases: Option<&str>) -> Report {
         let failures = Vec::from_iter(failures.iter().map(|text| text.parse().unwrap()));
-        merge_histories(&self.scenario, &[self.directory.path().into()], &failures, None).unwrap()
+        let seconds = phases.map(|names| self.scenario.find_phase_seconds(names).unwrap());
+        let inputs = [self.directory.path().into()];
+        merge_histories(&self.scenario, &inputs, &failures, None, seconds).unwrap()
     }
 
     fn remove_history(&self, machine: usize) {
@@ -236,6 +254,101 @@ fn time_table_leaves_out_what_a_resumed_member_catches_up_on() {
         run.write_histories_with(|_| Some(10.0), |machine| list_records(machine, is_resumed));
         let table = run.merge_histories(&[]).time_table.unwrap();
         assert_eq!(table.batch_phases[0].seconds.max, expected_seconds);
+        (0..14).for_each(|machine| run.remove_history(machine));
+    }
+}
+
+const PHASES: &str = "[[phases]]\nname = 'a'\nat_seconds = 0\n[[phases]]\nname = 'b'\nat_seconds = 40\n\
+    [[phases]]\nname = 'c'\nat_seconds = 60\nsearch_timeout_seconds = 8\n";
+
+#[test]
+fn time_table_of_some_phases_has_only_their_tips_batches_and_machines() {
+    let run = Run::new(&format!("{SCENARIO}{PHASES}"), 7, 14);
+    // A tip, a batch and a machine's use in percent all take this value.
+    let get_value =
+        |second: u32| [20, 10, 40][usize::from(second >= 40) + usize::from(second >= 60)];
+    let list_records = |machine| {
+        let mut records = Vec::from_iter((0..100).map(|second| {
+            let (cpu_percent, lag_ms) =
+                (get_value(second) as f32, if second < 60 { 0 } else { 2000 });
+            let row =
+                MachineRow { second, core_count: 1, cpu_percent, lag_ms, ..Default::default() };
+            Record::MachineUsage { role: "any".into(), row }
+        }));
+        for relay in run.placement.list_relays(machine) {
+            for (number, second) in (2..).zip([10, 50, 70]) {
+                let (batch, epoch, digest) = (BatchNumber(number), Epoch(0), Digest::default());
+                let certified = Event::Certified { batch, epoch, packet_count: 1000, digest };
+                let events = [(0, Event::Reported { batch }), (get_value(second), certified)];
+                records.extend(events.map(|(delay, event)| Record::Event {
+                    relay,
+                    time_ms: 1000 * (second + delay),
+                    event,
+                }));
+            }
+        }
+        records
+    };
+    run.write_histories_with(|tip| Some(get_value(tip.time_ms / 1000).into()), list_records);
+    for (phases, max_seconds, idle_percent) in
+        [(None, 40.0, 74.0), (Some("b"), 10.0, 90.0), (Some("a..b"), 20.0, 83.0)]
+    {
+        let report = run.merge_with_table_phases(&[], phases);
+        assert_eq!(list_violations(&report)[0].0, ViolationKind::Late);
+        let table = report.time_table.unwrap();
+        assert_eq!(table.tip_phases[2].seconds.max, max_seconds);
+        assert_eq!(table.batch_phases[0].seconds.max, max_seconds);
+        assert_eq!(table.machine_shares[4].mean_percent.round(), idle_percent);
+        assert_eq!(table.starved_client_machines.is_empty(), phases.is_some());
+    }
+    for names in ["d", "a..", "c..a"] {
+        assert!(run.scenario.find_phase_seconds(names).is_err(), "{names}");
+    }
+}
+
+#[test]
+fn phase_counts_skipped_load_apart_from_refusals() {
+    let run = Run::new(&format!("{SCENARIO}{PHASES}"), 7, 14);
+    let last_tips = Vec::from_iter(run.iter_tips().filter(|tip| tip.time_ms >= 60_000));
+    let build_refusals = |reason: &str, tips: &[PlannedTip]| {
+        let rows = tips.iter().map(|tip| Row { tip: tip.index as u32, ..Row::default() });
+        Record::Refusals { reason: reason.into(), table: Table::encode(rows.collect()) }
+    };
+    let cover = PacketCounts { offered: 4000, saved: 3000, skipped: 400 };
+    let records = [
+        build_refusals(SKIP_REASON, &last_tips[..80]),
+        build_refusals("overloaded", &last_tips[80..120]),
+        Record::Cover([(60, cover), (99, cover)].into()),
+    ];
+    run.write_histories_without(
+        |tip| last_tips[..120].iter().any(|item| item.index == tip.index),
+        |_| Some(10.0),
+        |machine| if machine == CLIENT { records.to_vec() } else { Vec::new() },
+    );
+    let (report, tip_count) = (run.merge_histories(&[]), last_tips.len() as u64);
+    let [first, _, last] = &report.phases.0[..] else { panic!("{report}") };
+    let (offered, saved) = (tip_count - 80 + 8000, tip_count - 120 + 6000);
+    assert_eq!(last.packets, PacketCounts { offered, saved, skipped: 880 });
+    assert_eq!((first.packets.offered, first.packets.skipped), (first.all.offered, 0));
+    // A skipped tip is still not saved.
+    assert!(first.all.passed && !last.all.passed && last.all.offered == tip_count);
+    let text = report.to_string();
+    assert!(text.contains("| c, lighter sources |") && text.contains(" / 51 / 22 |"), "{text}");
+}
+
+#[test]
+fn replies_are_published_if_any_machine_saw_them_in_the_table() {
+    let run = Run::new(&format!("{SCENARIO}[replies]\npost_rate = [[0, 1]]\n"), 7, 14);
+    for (published_count, is_passed) in [(5, true), (0, false)] {
+        let list_records = |machine| {
+            let mut results = ReplyResults::default();
+            results.table.new_reply_count = if machine == CLIENT { published_count } else { 0 };
+            vec![Record::Replies(results)]
+        };
+        run.write_histories_with(|_| Some(10.0), list_records);
+        let report = run.merge_histories(&[]);
+        assert_eq!(report.passed, is_passed);
+        assert_eq!(report.to_string().contains("no posted reply was published"), !is_passed);
         (0..14).for_each(|machine| run.remove_history(machine));
     }
 }

@@ -50,7 +50,6 @@ use qmix_source_core::{EntryUse, EpochEvidence, OpenError, OpenOptions, SourceCo
 use tokio::time::sleep;
 
 pub use attempt::SendAttempt;
-pub use cover::PageCounts;
 pub use driver::get_unix_minute;
 pub use outbox::{ClaimedEntry, ForeignEntry, Outbox, OutboxScan, TipClaim, UnclaimedTip};
 pub use qmix_source_core::{

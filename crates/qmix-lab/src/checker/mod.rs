@@ -9,7 +9,7 @@ mod summary;
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use crate::history::{Event, Observer};
+use crate::history::{Event, Observer, SKIP_REASON};
 use crate::report::{Measurements, Report, Violation, ViolationKind};
 use crate::scenario::Scenario;
 use batches::Batches;
@@ -39,6 +39,7 @@ struct TipState {
     is_submitted: bool,
     is_saved: bool,
     is_refused: bool,
+    is_skipped: bool,
     delivery_count: u8,
     is_altered: bool,
     is_from_busiest_source: bool,
@@ -139,7 +140,8 @@ impl<'a> Checker<'a> {
                 }
             }
             Event::Refusal { tip, ref reason, .. } => {
-                self.get_tip(tip).is_refused = true;
+                let state = self.get_tip(tip);
+                (state.is_refused, state.is_skipped) = (true, reason == SKIP_REASON);
                 *self.refusal_reasons.entry(reason.clone()).or_default() += 1;
             }
             Event::Pending { ref reason, .. } => {

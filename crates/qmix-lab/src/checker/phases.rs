@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::TipState;
 use crate::report::phases::{PhaseRow, PhaseTable, PhaseTips};
-use crate::report::{LoadRates, Measurements, Percentiles};
+use crate::report::{LoadRates, Measurements, PacketCounts, Percentiles};
 use crate::scenario::{Phase, Scenario};
 
 /// The result of the checks of a saved tip.
@@ -29,6 +29,7 @@ struct Samples {
 impl Samples {
     fn add_tip(&mut self, state: &TipState, timeliness: Option<Timeliness>) {
         self.counts.offered += 1;
+        self.counts.skipped += u64::from(state.is_skipped);
         let Some(timeliness) = timeliness else { return };
         self.counts.saved += 1;
         self.receipt_latencies.push(state.receipt_time - state.submit_time);
@@ -67,7 +68,8 @@ pub(super) struct Phases<'a> {
 
 impl<'a> Phases<'a> {
     pub fn new(scenario: &'a Scenario) -> Self {
-        let names = scenario.phases.iter().map(|Phase { name, at_seconds }| (*at_seconds, &**name));
+        let names =
+            scenario.phases.iter().map(|Phase { name, at_seconds, .. }| (*at_seconds, &**name));
         let build_phase = |(start, name)| (start, (name, Samples::default(), Samples::default()));
         Self { scenario, phases: [(0, "load")].into_iter().chain(names).map(build_phase).collect() }
     }
@@ -91,7 +93,13 @@ impl<'a> Phases<'a> {
                 let rows = rows.filter(|row| (start..end).contains(&row.second));
                 let rates = rows.clone().flat_map(|row| row.cascades.values());
                 let total: f64 = rates.map(|rates: &LoadRates| f64::from(rates.accepted)).sum();
+                let PhaseTips { offered, saved, skipped, .. } = all.counts;
+                let mut packets = PacketCounts { offered: offered - skipped, saved, skipped };
+                measurements.cover_timeline.range(start..end).for_each(|item| packets += *item.1);
+                let phase = self.scenario.find_phase(start);
                 PhaseRow {
+                    packets,
+                    search_timeout_seconds: phase.and_then(|phase| phase.search_timeout_seconds),
                     name: name.into(),
                     seconds: [start, end],
                     accepted_packets_per_second: (total / rows.count().max(1) as f64).round(),

@@ -24,7 +24,6 @@ pub(super) struct Summary<'a> {
     outage_tip_count: u64,
     seconds: BTreeMap<u32, Second>,
     phases: Phases<'a>,
-    delivery_latencies: Vec<f32>,
     busiest_source_latencies: Vec<f32>,
     other_source_latencies: Vec<f32>,
 }
@@ -33,10 +32,23 @@ pub(super) struct Summary<'a> {
 #[derive(Default)]
 struct Second {
     offered: u64,
+    skipped: u64,
     delivered: u64,
     saving_cascades: BTreeSet<u32>,
     receipt_latencies: Vec<f32>,
+    delivery_latencies: Vec<f32>,
     end_to_end_latencies: Vec<f32>,
+}
+
+/// Returns the times to the receipt, from there to the inbox, and in all.
+fn summarize_latencies<'a>(seconds: impl Iterator<Item = &'a Second>) -> [Percentiles; 3] {
+    let mut latencies: [Vec<f32>; 3] = Default::default();
+    for second in seconds {
+        latencies[0].extend(&second.receipt_latencies);
+        latencies[1].extend(&second.delivery_latencies);
+        latencies[2].extend(&second.end_to_end_latencies);
+    }
+    latencies.map(|mut values| Percentiles::compute(&mut values))
 }
 
 impl<'a> Summary<'a> {
@@ -52,7 +64,6 @@ impl<'a> Summary<'a> {
             outage_tip_count: 0,
             seconds: BTreeMap::new(),
             phases: Phases::new(scenario),
-            delivery_latencies: Vec::new(),
             busiest_source_latencies: Vec::new(),
             other_source_latencies: Vec::new(),
         }
@@ -108,6 +119,7 @@ impl<'a> Summary<'a> {
         }
         self.tips.offered += 1;
         self.get_second(state.submit_time).offered += 1;
+        self.get_second(state.submit_time).skipped += u64::from(state.is_skipped);
         let timeliness = state.is_saved.then(|| self.check_saved_tip(tip, state, violations));
         self.phases.add_tip(state, timeliness);
         if state.is_refused && !state.is_saved {
@@ -147,7 +159,7 @@ impl<'a> Summary<'a> {
         }
         let delivery_latency = (delivery_time - receipt_time).max(0.0);
         let end_to_end_latency = delivery_time - submit_time;
-        self.delivery_latencies.push(delivery_latency);
+        self.get_second(submit_time).delivery_latencies.push(delivery_latency);
         self.get_second(submit_time).end_to_end_latencies.push(end_to_end_latency);
         if state.is_from_busiest_source {
             self.busiest_source_latencies.push(end_to_end_latency);
@@ -216,27 +228,27 @@ impl<'a> Summary<'a> {
             })
             .fold(0.0, f64::max);
 
-        let mut receipt_latencies = Vec::new();
+        [report.receipt_seconds, report.delivery_seconds, report.end_to_end_seconds] =
+            summarize_latencies(self.seconds.values());
+        let table_seconds =
+            self.seconds.iter().filter(|item| measurements.is_in_table((*item.0).into()));
+        report.table_latencies = summarize_latencies(table_seconds.map(|item| item.1));
         for (second, mut samples) in self.seconds {
             report.timeline.push(TimelineRow {
                 second,
                 offered: samples.offered,
+                skipped: samples.skipped,
                 saved: samples.receipt_latencies.len() as u64,
                 delivered: samples.delivered,
                 open_cascades: samples.saving_cascades.len(),
                 receipt_seconds: Percentiles::compute(&mut samples.receipt_latencies),
                 end_to_end_seconds: Percentiles::compute(&mut samples.end_to_end_latencies),
             });
-            receipt_latencies.append(&mut samples.receipt_latencies);
         }
-        report.receipt_seconds = Percentiles::compute(&mut receipt_latencies);
-        report.delivery_seconds = Percentiles::compute(&mut self.delivery_latencies);
         if !self.busiest_source_latencies.is_empty() && !self.other_source_latencies.is_empty() {
             report.busiest_source_lag_seconds =
                 Percentiles::compute(&mut self.busiest_source_latencies).p99
                     - Percentiles::compute(&mut self.other_source_latencies).p99;
         }
-        self.other_source_latencies.append(&mut self.busiest_source_latencies);
-        report.end_to_end_seconds = Percentiles::compute(&mut self.other_source_latencies);
     }
 }

@@ -4,6 +4,7 @@ pub mod phases;
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::{AddAssign, Range};
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -58,6 +59,9 @@ pub struct Report {
     pub timeline: Vec<TimelineRow>,
     /// Where the time went. Only a run of real relays has it.
     pub time_table: Option<TimeTable>,
+    /// `receipt_seconds`, `delivery_seconds` and `end_to_end_seconds` of the tips of `table_seconds`.
+    #[serde(skip)]
+    pub table_latencies: [Percentiles; 3],
 }
 
 /// What the runner observed beyond the history.
@@ -97,6 +101,8 @@ pub struct Measurements {
     pub resubmission_count: u64,
     pub junk: JunkCounts,
     pub pages: PageTotals,
+    /// The pages' packets, by the second in which they were due.
+    pub cover_timeline: BTreeMap<u32, PacketCounts>,
     pub replies: Option<crate::runner::replies::ReplyReport>,
     /// Alarms of honest members, with the number of times that each was raised.
     pub alarms: BTreeMap<String, u64>,
@@ -108,6 +114,9 @@ pub struct Measurements {
     pub machine_timeline: BTreeMap<String, Vec<MachineRow>>,
     /// Limits that client machines reached. With any, a miss may not be the network's.
     pub generator_overloads: Vec<String>,
+    /// The part of the load that the time table covers, if not all of it.
+    #[serde(skip)]
+    pub table_seconds: Option<Range<u32>>,
     #[serde(skip)]
     pub relay_cpu_seconds: f64,
     #[serde(skip)]
@@ -120,6 +129,13 @@ pub struct Measurements {
     /// Failures outside the history, such as a relay that exited by itself.
     #[serde(skip)]
     pub failures: Vec<String>,
+}
+
+impl Measurements {
+    /// Returns whether the time table covers the tips and batches that begin at `seconds`.
+    pub fn is_in_table(&self, seconds: f64) -> bool {
+        self.table_seconds.as_ref().is_none_or(|range| range.contains(&(seconds as u32)))
+    }
 }
 
 /// An open set, with the times at which the first and half of its `member_count` honest entry members had it.
@@ -168,10 +184,34 @@ pub struct Downloads {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct PageTotals {
     pub opened_count: u64,
-    /// Cover packets that got a receipt before their page closed.
+    /// Cover packets that got a receipt.
     pub saved_cover_count: u64,
     /// They are not in `connections_per_tip`.
     pub connection_count: u64,
+}
+
+/// Packets of tips or of cover, as their sources saw them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PacketCounts {
+    /// Those that their source tried to post. They were refused or unanswered unless they were `saved`.
+    pub offered: u64,
+    pub saved: u64,
+    /// Those that a saturated load generator did not offer.
+    pub skipped: u64,
+}
+
+impl PacketCounts {
+    pub fn add_packet(&mut self, is_skipped: bool) {
+        *if is_skipped { &mut self.skipped } else { &mut self.offered } += 1;
+    }
+}
+
+impl AddAssign for PacketCounts {
+    fn add_assign(&mut self, other: Self) {
+        self.offered += other.offered;
+        self.saved += other.saved;
+        self.skipped += other.skipped;
+    }
 }
 
 /// The posts of an outsider flood.
@@ -326,6 +366,8 @@ impl Percentiles {
 pub struct TimelineRow {
     pub second: u32,
     pub offered: u64,
+    /// Those of `offered` that a saturated load generator did not send.
+    pub skipped: u64,
     pub saved: u64,
     pub delivered: u64,
     /// The number of cascades that issued a receipt for a tip in this second.
@@ -454,6 +496,16 @@ impl fmt::Display for Report {
                 downloads.sharing_newsroom_count,
                 self.measurements.admission_rate
             )?;
+        }
+        for row in &self.phases.0 {
+            if let Some(seconds) = row.search_timeout_seconds {
+                writeln!(
+                    formatter,
+                    "phase {:?}: sources were LIGHTER than real ones, and gave up unless they had \
+                     posted after {seconds} s",
+                    row.name
+                )?;
+            }
         }
         if self.measurements.share_bucket_downloads {
             writeln!(formatter, "newsrooms SHARED DOWNLOADS, so the exits had fewer connections")?;

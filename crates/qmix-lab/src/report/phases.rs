@@ -3,10 +3,11 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt;
+use std::num::NonZeroU32;
 
 use serde::Serialize;
 
-use super::Percentiles;
+use super::{PacketCounts, Percentiles};
 
 const MAX_PRINTED_CASCADE_COUNT: usize = 3;
 
@@ -21,6 +22,10 @@ pub struct PhaseRow {
     pub seconds: [u32; 2],
     /// The entry members' own measurement, which includes pages' cover and cheaters' floods.
     pub accepted_packets_per_second: f64,
+    /// Tips and cover together.
+    pub packets: PacketCounts,
+    /// The phase's setting, with which sources are lighter than real ones.
+    pub search_timeout_seconds: Option<NonZeroU32>,
     pub all: PhaseTips,
     /// Without the tips whose source's or newsroom's machine was starved before their deadline.
     pub healthy_clients: PhaseTips,
@@ -31,6 +36,8 @@ pub struct PhaseTips {
     /// They met `min_saved_percent`, and none was late or lost.
     pub passed: bool,
     pub offered: u64,
+    /// Those of `offered` that a saturated load generator did not send.
+    pub skipped: u64,
     pub saved: u64,
     pub saved_percent: f64,
     pub lost: u64,
@@ -70,15 +77,27 @@ impl fmt::Display for PhaseTable {
         }
         writeln!(
             formatter,
-            "| Phase | Seconds | Packets/s accepted | Tips | Saved | Slowest receipt | To the inbox: half / 99% / last \
+            "| Phase | Seconds | Packets/s offered / saved / refused / skipped by the generator \
+             | Entry groups accepted | Tips | Saved | Slowest receipt | To the inbox: half / 99% / last \
              | Lost | Late | Cascades with most | Exempt | Result |\n{}|",
-            "|---".repeat(12)
+            "|---".repeat(13)
         )?;
         for row @ PhaseRow { name, seconds: [start, end], all, healthy_clients, .. } in &self.0 {
-            let rate = row.accepted_packets_per_second;
-            writeln!(formatter, "| {name} | {start} to {end} | {rate} | {all} |")?;
+            let PacketCounts { offered, saved, skipped } = row.packets;
+            let rates = [offered, saved, offered - saved, skipped]
+                .map(|count| format!("{:.0}", count as f64 / f64::from(end - start)))
+                .join(" / ");
+            let accepted_rate = row.accepted_packets_per_second;
+            let note = if row.search_timeout_seconds.is_some() { ", lighter sources" } else { "" };
+            writeln!(
+                formatter,
+                "| {name}{note} | {start} to {end} | {rates} | {accepted_rate} | {all} |"
+            )?;
             if has_starved_client(row) {
-                writeln!(formatter, "| {name}, healthy client machines | | | {healthy_clients} |")?;
+                writeln!(
+                    formatter,
+                    "| {name}, healthy client machines | | | | {healthy_clients} |"
+                )?;
             }
         }
         writeln!(formatter)

@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use qmix::devnet::process::raise_open_file_limit;
 use qmix_client::config::ClientConfig;
 use qmix_relay::process::wait_for_shutdown;
-use rustix::process::{Resource, getrlimit};
+use rustix::process::{Resource, getrlimit, nice};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Notify;
 
@@ -26,6 +26,8 @@ const PROGRESS_INTERVAL_SECONDS: f64 = 5.0;
 const RELAY_GRACE_SECONDS: f64 = 5.0;
 /// More threads contend for the runtime's locks, and one that is preempted stalls the others.
 const MAX_RUNTIME_THREAD_COUNT: usize = 6;
+/// On a machine without relays, the sources get the processor time that the newsrooms leave.
+const SOURCE_NICE_INCREMENT: i32 = 5;
 
 pub struct Agent {
     pub scenario: Scenario,
@@ -40,6 +42,7 @@ pub struct Agent {
     /// Thousands of newsrooms wake for each batch, and sources must not queue behind them.
     pub newsroom_runtime: Handle,
     pub is_stopping: AtomicBool,
+    pub saturation_flag: AtomicBool,
     relay_failure: Notify,
 }
 
@@ -51,8 +54,10 @@ pub fn get_file_limit() -> usize {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize
 }
 
-fn build_runtime(name: &str, thread_count: usize) -> Result<Runtime> {
+fn build_runtime(name: &str, thread_count: usize, nice_increment: i32) -> Result<Runtime> {
     let mut builder = Builder::new_multi_thread();
+    // On Linux, this changes only the calling thread.
+    builder.on_thread_start(move || _ = nice(nice_increment));
     builder.worker_threads(thread_count).max_blocking_threads(thread_count + 1);
     Ok(builder.thread_name(name).enable_all().build()?)
 }
@@ -74,8 +79,9 @@ impl Agent {
         let core_count = get_core_count().div_ceil(process_count);
         rayon::ThreadPoolBuilder::new().num_threads(core_count).build_global()?;
         let thread_count = core_count.min(MAX_RUNTIME_THREAD_COUNT);
-        let source_runtime = build_runtime("sources", thread_count)?;
-        let newsroom_runtime = build_runtime("newsrooms", thread_count.div_ceil(2))?;
+        let nice_increment = if placement.is_local { 0 } else { SOURCE_NICE_INCREMENT };
+        let source_runtime = build_runtime("sources", thread_count, nice_increment)?;
+        let newsroom_runtime = build_runtime("newsrooms", thread_count.div_ceil(2), 0)?;
 
         let relays = placement.list_relays(machine);
         let client_config =
@@ -95,6 +101,7 @@ impl Agent {
             progress: Progress::default(),
             newsroom_runtime: newsroom_runtime.handle().clone(),
             is_stopping: AtomicBool::new(false),
+            saturation_flag: AtomicBool::new(false),
             relay_failure: Notify::new(),
         });
         let spawn_supervisor = |relay| {
@@ -145,6 +152,11 @@ impl Agent {
                 Ok(())
             }
         }
+    }
+
+    /// Returns whether new tips and cover are skipped. See [`super::saturation`].
+    pub fn is_saturated(&self) -> bool {
+        self.saturation_flag.load(Relaxed)
     }
 
     /// Returns the time after which clients wait for no more tips.

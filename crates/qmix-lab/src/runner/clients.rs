@@ -62,6 +62,7 @@ impl Drop for FlushGuard {
     fn drop(&mut self) {
         let outcomes = &self.load.outcomes;
         outcomes.flush_tables();
+        self.load.pages.record_counts(&outcomes.agent.recorder);
         for (network, follower_count) in &self.newsrooms.networks {
             let cascades = network.list_received_bytes().into_iter();
             outcomes.agent.recorder.record(Record::Downloads {

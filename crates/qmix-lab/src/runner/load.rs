@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use qmix::devnet::get_mailbox_name;
-use qmix_client::source::{Packet, Source, Tip, VerifiedEpoch};
+use qmix_client::source::{Packet, RefusalError, Source, Tip, VerifiedEpoch};
 use qmix_crypto::packet::{pad_bodies, wrap_packets};
 use qmix_crypto::{TipId, seal_tip};
 use qmix_protocol::CascadeId;
@@ -15,32 +15,21 @@ use rand::Rng;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
-use super::agent::{Agent, get_file_limit};
 use super::outcomes::Outcomes;
 use super::outsiders::run_outsiders;
-use super::pages::run_pages;
+use super::pages::Pages;
 use super::progress::Counts;
 use super::replies::run_replies;
+use super::saturation::watch_saturation;
 use crate::scenario::FaultKind;
 use crate::workload::PlannedTip;
 
 /// Invalid packets that are due within this time share a cascade and a defect.
 const INVALID_WINDOW_MS: u32 = 20;
 
-/// Newsrooms may take one half of the limit on open files, and tips the other.
-const FILES_PER_TIP: usize = 2;
-/// With fewer running tips, a lag is a pause of the machine, after which it catches up.
-const MIN_BACKLOG_COUNT: usize = 100;
-const MAX_LAG_SECONDS: f64 = 1.0;
-
-/// Returns whether work that was due at `due_seconds` has waited so long for this process that more
-/// would only make the running requests time out. On one machine the relays may be the cause, so it is never.
-pub(super) fn is_saturated(agent: &Agent, due_seconds: f64) -> bool {
-    !agent.placement.is_local && agent.clock.get_seconds() - due_seconds > MAX_LAG_SECONDS
-}
-
 pub struct Load {
     pub outcomes: Arc<Outcomes>,
+    pub pages: Arc<Pages>,
     source: Source,
     busiest_source: Source,
     timeout: Duration,
@@ -64,6 +53,7 @@ impl Load {
         Self {
             timeout: Duration::from_secs_f64(scenario.traffic.timeout_seconds),
             outcomes,
+            pages: Arc::default(),
             source,
             busiest_source,
             invalid_packet_count: AtomicU64::new(0),
@@ -88,13 +78,17 @@ impl Load {
         let agent = self.outcomes.agent.clone();
         let mut flood = JoinSet::new();
         if let Some(outsiders) = agent.scenario.outsiders {
-            flood.spawn(run_outsiders(agent, self.source.clone(), outsiders));
+            flood.spawn(run_outsiders(agent.clone(), self.source.clone(), outsiders));
         }
-        let pages = tokio::spawn(run_pages(self.outcomes.agent.clone(), self.source.clone()));
-        let replies = tokio::spawn(run_replies(self.outcomes.agent.clone(), self.source.clone()));
+        let tasks = [
+            tokio::spawn(watch_saturation(agent.clone())),
+            tokio::spawn(self.pages.clone().run_pages(agent.clone(), self.source.clone())),
+            tokio::spawn(run_replies(agent, self.source.clone())),
+        ];
         self.clone().send_tips().await;
-        self.check_task(pages.await);
-        self.check_task(replies.await);
+        for task in tasks {
+            self.check_task(task.await);
+        }
         flood.shutdown().await;
     }
 
@@ -102,10 +96,6 @@ impl Load {
     async fn send_tips(self: Arc<Self>) {
         let Outcomes { agent, workload, .. } = &*self.outcomes;
         let mut tasks = JoinSet::new();
-        let max_task_count = match agent.placement.is_local {
-            true => usize::MAX,
-            false => get_file_limit() / 2 / FILES_PER_TIP,
-        };
         let (mut due_invalid_count, mut next_invalid_ms) = (0, 0);
         for index in 0..workload.tip_count() {
             let tip = workload.get_tip(index);
@@ -121,9 +111,7 @@ impl Load {
                 );
             }
             agent.progress.add_counts(Counts { offered: 1, ..Counts::default() });
-            let has_backlog = tasks.len() >= MIN_BACKLOG_COUNT
-                && is_saturated(agent, f64::from(tip.time_ms) / 1e3);
-            if has_backlog || tasks.len() >= max_task_count {
+            if agent.is_saturated() {
                 self.outcomes.record_skipped_tip(&tip);
             } else {
                 tasks.spawn(self.clone().send_tip(tip));
@@ -149,7 +137,15 @@ impl Load {
             .with_id(self.outcomes.workload.get_tip_id(planned.index));
         let source = if planned.source == 0 { &self.busiest_source } else { &self.source };
         let source = source.clone_as_new_process();
-        let result = source.send(tip, self.timeout).await;
+        let phase = self.outcomes.agent.scenario.find_phase(planned.time_ms / 1000);
+        let wait_for_search_timeout = async {
+            sleep(Duration::from_secs(phase?.search_timeout_seconds?.get().into())).await;
+            (!source.has_posted()).then_some(RefusalError::Stopped)
+        };
+        let result = tokio::select! {
+            result = source.send(tip, self.timeout) => result,
+            Some(error) = wait_for_search_timeout => Err(error.into()),
+        };
         self.outcomes.record_submission(&planned, &result);
         if let (Ok(saved), Some(delay_ms)) = (result, planned.resubmit_delay_ms) {
             sleep(Duration::from_millis(delay_ms)).await;

@@ -66,7 +66,7 @@ pub fn run_scenario(
     Agent::run(scenario, placement, 0, Clock::default(), root, &output_directory, async |agent| {
         agent.print_progress_during(coordinate_clients(agent)).await
     })?;
-    merge_histories(scenario, &[output_directory], &[], history_path)
+    merge_histories(scenario, &[output_directory], &[], history_path, None)
 }
 
 /// Starts the load once the network and all client processes are ready, and waits for their exit.

@@ -1,6 +1,7 @@
 //! Expands machine histories into one history and checks it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -26,11 +27,13 @@ use crate::workload::Workload;
 const CHUNK_TIP_COUNT: usize = 1 << 16;
 
 /// Checks the machine histories in and below `inputs`, and writes the events to `history_path`.
+/// `table_seconds` limits the time table to a part of the load.
 pub fn merge_histories(
     scenario: &Scenario,
     inputs: &[PathBuf],
     declared_failures: &[DeclaredFailure],
     history_path: Option<&Path>,
+    table_seconds: Option<Range<u32>>,
 ) -> Result<Report> {
     let histories = load_histories(scenario, inputs)?;
     let records = || histories.iter().flat_map(|history| &history.records);
@@ -79,6 +82,7 @@ pub fn merge_histories(
         .filter_map(|history| Some((history.header.machine, history.find_resume_seconds()?)))
         .collect();
     measurements.downloads = summarize_downloads(records(), scenario.duration_seconds);
+    measurements.table_seconds = table_seconds;
     measurements.delay_model = header.delay_model;
     measurements.incomplete_machines = (failed_machines.iter())
         .filter_map(|item| (!item.is_history_complete).then_some(item.machine))
@@ -122,10 +126,8 @@ fn summarize_machine(history: &MachineHistory, measurements: &mut Measurements) 
     });
     let (Some(role), rows) = (role, history.list_machine_rows()) else { return };
     resources::add_machine_rows(measurements, role, &rows);
-    let machine = history.header.machine;
-    if history.header.client_machines.contains(&machine) {
-        measurements.generator_overloads.extend(resources::list_overloads(machine, &rows));
-    }
+    let overloads = resources::list_overloads(history.header.machine, &history.list_client_rows());
+    measurements.generator_overloads.extend(overloads);
 }
 
 pub(super) fn compute_sha256(body: &[u8]) -> String {
@@ -365,6 +367,11 @@ pub(crate) fn collect_measurements<'a>(
                 result.pages.saved_cover_count += totals.saved_cover_count;
                 result.pages.connection_count += totals.connection_count;
             }
+            Record::Cover(ref packets) => {
+                for (&second, &counts) in packets {
+                    *result.cover_timeline.entry(second).or_default() += counts;
+                }
+            }
             Record::Replies(ref results) => reply_results.add_results(results),
             Record::Junk(counts) => {
                 result.junk.planned += counts.planned;
@@ -384,8 +391,14 @@ pub(crate) fn collect_measurements<'a>(
     result.min_admission_rate = rates.iter().copied().min().unwrap_or(0);
     result.admission_rate = compute_median(rates);
     result.replies = scenario.replies.is_some().then(|| reply_results.summarize_results());
-    if let Some(replies) = result.replies.filter(|replies| replies.missing_count > 0) {
-        result.failures.push(format!("{} saved replies are in no file", replies.missing_count));
+    if let Some((settings, replies)) = scenario.replies.as_ref().zip(result.replies) {
+        if replies.missing_count > 0 {
+            result.failures.push(format!("{} saved replies are in no file", replies.missing_count));
+        }
+        // One machine's query of the table may fail, so this needs the results of all.
+        if replies.published_count == 0 && !settings.post_rate.is_empty() {
+            result.failures.push("no posted reply was published within duration_seconds".into());
+        }
     }
     let summarize_stage = |(stage, mut durations): (&String, Vec<f32>)| {
         (stage.clone(), Percentiles::compute(&mut durations))

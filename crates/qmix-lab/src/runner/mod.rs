@@ -25,6 +25,7 @@ mod progress;
 pub mod record;
 pub mod relay;
 pub mod replies;
+mod saturation;
 pub mod slow_disk;
 mod starvation;
 mod supervisor;

@@ -5,10 +5,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use procfs::{Current, Meminfo, ProcError, ProcResult};
 use rustix::io::Errno;
-use rustix::process::{Resource, getrlimit};
 use tokio::task::spawn_blocking;
 
-use super::agent::Agent;
+use super::agent::{Agent, get_file_limit};
 use super::record::Record;
 use super::usage::measure_process;
 use crate::report::MachineRow;
@@ -40,7 +39,6 @@ fn compute_percent(part: u64, total: u64) -> f32 {
 fn measure_machine(previous: &mut Counters) -> ProcResult<MachineRow> {
     let (process, memory) = (measure_process(std::process::id())?, Meminfo::current()?);
     let (start, end) = (std::mem::replace(previous, read_counters()?), previous);
-    let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let used_bytes = memory.mem_total - memory.mem_available.unwrap_or(memory.mem_free);
     let MachineTicks { computing, steal, disk_wait, idle, core_count } =
         end.ticks.subtract(start.ticks);
@@ -51,7 +49,7 @@ fn measure_machine(previous: &mut Counters) -> ProcResult<MachineRow> {
         steal_percent: compute_percent(steal, tick_count),
         disk_wait_percent: compute_percent(disk_wait, tick_count),
         memory_percent: compute_percent(used_bytes, memory.mem_total),
-        open_file_percent: compute_percent(process.open_file_count, file_limit),
+        open_file_percent: compute_percent(process.open_file_count, get_file_limit() as u64),
         dropped_packet_percent: compute_percent(
             end.dropped_packet_count.saturating_sub(start.dropped_packet_count),
             end.packet_count.saturating_sub(start.packet_count),
@@ -72,6 +70,15 @@ fn get_role(agent: &Agent) -> String {
     }
 }
 
+/// Sleeps until `due_seconds`, waits in every queue that a tip passes in the process, and returns the
+/// time since `due_seconds`. Must run on the sources' runtime.
+pub async fn measure_lag_seconds(agent: &Agent, due_seconds: f64) -> Result<f64> {
+    agent.clock.sleep_until(due_seconds).await;
+    let probe = async { spawn_blocking(|| rayon::scope(|_| {})).await };
+    agent.newsroom_runtime.spawn(probe).await??;
+    Ok(agent.clock.get_seconds() - due_seconds)
+}
+
 /// Must run on the sources' runtime. Returns only after an error.
 pub async fn monitor_machine(agent: Arc<Agent>) -> Result<()> {
     let role = get_role(&agent);
@@ -79,12 +86,7 @@ pub async fn monitor_machine(agent: Arc<Agent>) -> Result<()> {
     let mut counters = read_counters()?;
     loop {
         let second = agent.clock.get_seconds() as u32;
-        let due_seconds = f64::from(second + 1);
-        agent.clock.sleep_until(due_seconds).await;
-        // This waits in every queue that a tip passes in the process.
-        let probe = async { spawn_blocking(|| rayon::scope(|_| {})).await };
-        agent.newsroom_runtime.spawn(probe).await??;
-        let lag_ms = ((agent.clock.get_seconds() - due_seconds) * 1e3) as u32;
+        let lag_ms = (measure_lag_seconds(&agent, f64::from(second + 1)).await? * 1e3) as u32;
         let row = match measure_machine(&mut counters) {
             Err(ProcError::Io(error, _)) if Errno::from_io_error(&error) == Some(Errno::MFILE) => {
                 MachineRow { open_file_percent: 100.0, ..MachineRow::default() }

@@ -14,6 +14,7 @@ use super::merge::compute_sha256;
 use super::progress::Counts;
 use super::record::Record;
 use super::table::{Row, TICK_MS, Table};
+use crate::history::SKIP_REASON;
 use crate::workload::{PlannedTip, Workload};
 
 const TABLE_ROW_COUNT: usize = 1 << 15;
@@ -99,9 +100,7 @@ impl Outcomes {
     pub fn record_skipped_tip(&self, tip: &PlannedTip) {
         self.agent.progress.add_counts(Counts { refused: 1, ..Counts::default() });
         self.is_settled[tip.index as usize].store(true, Relaxed);
-        let kind = TableKind::Refusals(
-            "the load generator was saturated, and did not send the tip".into(),
-        );
+        let kind = TableKind::Refusals(SKIP_REASON.into());
         self.push_row(kind, Self::build_row(tip, self.get_time_ms()));
     }
 

@@ -1,6 +1,7 @@
 //! This machine's share of the scenario's `open_pages`.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::Result;
 use qmix_client::source::Source;
@@ -8,42 +9,72 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 use super::agent::Agent;
-use super::load::is_saturated;
-use super::record::Record;
-use crate::report::PageTotals;
+use super::record::{Record, Recorder};
+use crate::report::{PacketCounts, PageTotals};
 
 const ADJUSTMENT_INTERVAL_SECONDS: f64 = 0.1;
 
-/// Opens and closes pages until the end of the load, and records what they sent.
-pub async fn run_pages(agent: Arc<Agent>, source: Source) -> Result<()> {
-    let Agent { scenario, placement, machine, clock, recorder, .. } = &*agent;
-    // Dropping a page's sender closes it.
-    let (mut pages, mut stop_senders) = (JoinSet::new(), Vec::new());
-    let mut due_seconds = clock.get_seconds();
-    while let now = clock.get_seconds()
-        && now < scenario.duration_seconds
-    {
-        let total_count = scenario.traffic.count_open_pages(now);
-        let local_count = placement.clients.count_local_pages(*machine, total_count);
-        // The pages that are due while the process is saturated never open.
-        if is_saturated(&agent, due_seconds) {
-            stop_senders.resize_with(local_count, || None);
+#[derive(Default)]
+struct State {
+    totals: PageTotals,
+    /// By the second in which a packet was due.
+    packets: BTreeMap<u32, PacketCounts>,
+}
+
+#[derive(Default)]
+pub struct Pages(Mutex<State>);
+
+impl Pages {
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("the lock is never poisoned")
+    }
+
+    /// Opens and closes pages until the end of the load.
+    pub async fn run_pages(self: Arc<Self>, agent: Arc<Agent>, source: Source) -> Result<()> {
+        let Agent { scenario, placement, machine, clock, .. } = &*agent;
+        // Dropping a page's sender closes it.
+        let (mut tasks, mut stop_senders) = (JoinSet::new(), Vec::new());
+        while let now = clock.get_seconds()
+            && now < scenario.duration_seconds
+        {
+            let total_count = scenario.traffic.count_open_pages(now);
+            let local_count = placement.clients.count_local_pages(*machine, total_count);
+            stop_senders.resize_with(local_count, || {
+                let (stop_sender, stop) = oneshot::channel();
+                tasks.spawn(self.clone().run_page(agent.clone(), source.clone(), stop));
+                stop_sender
+            });
+            clock.sleep_until(now + ADJUSTMENT_INTERVAL_SECONDS).await;
         }
-        stop_senders.resize_with(local_count, || {
-            let ((stop_sender, stop), source) = (oneshot::channel::<()>(), source.clone());
-            pages.spawn(async move { source.run_idle_page(async { _ = stop.await }).await });
-            Some(stop_sender)
-        });
-        due_seconds = now + ADJUSTMENT_INTERVAL_SECONDS;
-        clock.sleep_until(due_seconds).await;
+        drop(stop_senders);
+        while tasks.join_next().await.transpose()?.is_some() {}
+        Ok(())
     }
-    drop(stop_senders);
-    let mut totals = PageTotals::default();
-    while let Some(counts) = pages.join_next().await.transpose()? {
-        totals.opened_count += 1;
-        totals.saved_cover_count += counts.saved_cover_count;
-        totals.connection_count += counts.connection_count;
+
+    async fn run_page(
+        self: Arc<Self>,
+        agent: Arc<Agent>,
+        source: Source,
+        stop: oneshot::Receiver<()>,
+    ) {
+        self.lock_state().totals.opened_count += 1;
+        let pages = &*self;
+        let start_packet = || {
+            let (second, is_skipped) = (agent.clock.get_seconds() as u32, agent.is_saturated());
+            pages.lock_state().packets.entry(second).or_default().add_packet(is_skipped);
+            (!is_skipped).then_some(move |is_saved| {
+                let state = &mut *pages.lock_state();
+                state.totals.saved_cover_count += u64::from(is_saved);
+                state.packets.entry(second).or_default().saved += u64::from(is_saved);
+            })
+        };
+        let connection_count = source.run_idle_page(async { _ = stop.await }, start_packet).await;
+        self.lock_state().totals.connection_count += connection_count;
     }
-    recorder.record(Record::Pages(totals));
-    Ok(())
+
+    pub fn record_counts(&self, recorder: &Recorder) {
+        let State { totals, packets } = std::mem::take(&mut *self.lock_state());
+        recorder.record(Record::Pages(totals));
+        recorder.record(Record::Cover(packets));
+    }
 }

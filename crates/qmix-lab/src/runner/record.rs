@@ -21,7 +21,7 @@ use super::machines::{ClientAssignment, Placement};
 use super::open_sets::EntrySample;
 use super::replies::ReplyResults;
 use super::table::Table;
-use crate::report::{DelayModel, JunkCounts, MachineRow, PageTotals, ResourceRow};
+use crate::report::{DelayModel, JunkCounts, MachineRow, PacketCounts, PageTotals, ResourceRow};
 use crate::scenario::Scenario;
 use crate::timing::trace::Trace;
 
@@ -149,6 +149,8 @@ pub enum Record {
         time_ms: u32,
         sample: EntrySample,
     },
+    /// The pages' packets, by the second in which they were due.
+    Cover(BTreeMap<u32, PacketCounts>),
 }
 
 /// `part` counts the restarts of the machine's agent.
@@ -261,6 +263,12 @@ impl MachineHistory {
             _ => None,
         };
         self.records.iter().filter_map(get_row).collect()
+    }
+
+    /// Returns no row for a machine without clients.
+    pub fn list_client_rows(&self) -> Vec<MachineRow> {
+        let has_clients = self.header.client_machines.contains(&self.header.machine);
+        if has_clients { self.list_machine_rows() } else { Vec::new() }
     }
 
     /// Returns the time of the load at which this part began, if it follows an earlier one.

@@ -58,6 +58,10 @@ pub struct Scenario {
 pub struct Phase {
     pub name: String,
     pub at_seconds: u32,
+    /// The source of a tip of this phase gives up if it has posted nothing after this time. That spares
+    /// the load generator and the gateways its further retries. It is off because real sources search for
+    /// about 20 s. Turn it on for load far beyond the network's limit: see `journal/load-generator.md`.
+    pub search_timeout_seconds: Option<NonZeroU32>,
 }
 
 fn get_default_drain_timeout() -> f64 {
@@ -409,6 +413,26 @@ impl Scenario {
             fault.validate(self).with_context(|| format!("faults[{index}] is invalid"))?;
         }
         Ok(())
+    }
+
+    /// Returns `None` before the first of `phases`.
+    pub fn find_phase(&self, second: u32) -> Option<&Phase> {
+        self.phases.iter().rfind(|phase| phase.at_seconds <= second)
+    }
+
+    /// Returns the seconds of the phases that `names` gives as `NAME` or as `FIRST..LAST`.
+    pub fn find_phase_seconds(&self, names: &str) -> Result<Range<u32>> {
+        let find_index = |name: &str| {
+            let names = Vec::from_iter(self.phases.iter().map(|phase| &*phase.name));
+            (names.iter().position(|&item| item == name))
+                .with_context(|| format!("phase {name:?} is not among the scenario's {names:?}"))
+        };
+        let (first_name, last_name) = names.split_once("..").unwrap_or((names, names));
+        let (first_index, last_index) = (find_index(first_name)?, find_index(last_name)?);
+        ensure!(first_index <= last_index, "phase {first_name:?} follows phase {last_name:?}");
+        let next_phase = self.phases.get(last_index + 1);
+        let end = next_phase.map_or(self.duration_seconds.ceil() as u32, |phase| phase.at_seconds);
+        Ok(self.phases[first_index].at_seconds..end)
     }
 
     /// Returns the time at which the load and every fault with a duration have ended.

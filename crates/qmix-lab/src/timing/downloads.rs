@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use super::markdown::write_header;
 use super::table::iter_events;
-use crate::report::Percentiles;
+use crate::report::{Measurements, Percentiles};
 use crate::runner::record::{MachineHistory, Record};
 use crate::runner::table::{Row, TICK_MS};
 use crate::scenario::Scenario;
@@ -71,7 +71,11 @@ fn list_batches<'a>(
 
 impl DownloadTimes {
     /// `histories` must not be empty.
-    pub fn new(scenario: &Scenario, histories: &[MachineHistory]) -> Self {
+    pub fn new(
+        scenario: &Scenario,
+        histories: &[MachineHistory],
+        measurements: &Measurements,
+    ) -> Self {
         let (workload, batches) = (Workload::new(scenario), list_batches(scenario, histories));
         let records = histories.iter().flat_map(|history| &history.records);
         let find_publication = |receipt: &Row| {
@@ -96,6 +100,7 @@ impl DownloadTimes {
                 let time = f64::from(tip.time_ms + delivery.latency_ticks * TICK_MS) / 1e3;
                 if let Some((cascade, start_time)) = publications[delivery.tip as usize]
                     && !scenario.traffic.is_mailbox_offline(tip.mailbox)
+                    && measurements.is_in_table(f64::from(tip.time_ms) / 1e3)
                 {
                     let tips = downloads.entry((tip.mailbox, cascade)).or_default();
                     tips.push(((time - start_time) as f32, start_time as f32));

@@ -1,10 +1,11 @@
 //! How the relays' machines spent their time during the load.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use serde::Serialize;
 
-use crate::report::{MachineRow, Percentiles};
+use crate::report::{MachineRow, Percentiles, ResourceRow};
 use crate::runner::record::{MachineHistory, Record, USAGE_INTERVAL_SECONDS};
 use crate::scenario::Scenario;
 
@@ -32,6 +33,7 @@ pub struct MachineUse {
     relay_cpu_seconds: f64,
     sent_bytes: u64,
     relay_count: usize,
+    start_second: u32,
 }
 
 impl MachineUse {
@@ -46,7 +48,8 @@ impl MachineUse {
     /// Returns the percentages in the order of [`SHARE_NAMES`].
     fn compute_shares(&self, scenario: &Scenario) -> [f64; SHARE_NAMES.len()] {
         // A row covers more than a second if its agent was delayed.
-        let seconds = self.rows.iter().map(|row| f64::from(row.second + 1)).fold(1.0, f64::max);
+        let ends = self.rows.iter().map(|row| f64::from(row.second + 1 - self.start_second));
+        let seconds = ends.fold(1.0, f64::max);
         let core_seconds = seconds * self.compute_mean(|row| row.core_count as f32);
         let relays = 100.0 * self.relay_cpu_seconds / core_seconds;
         let (busy, steal) =
@@ -60,30 +63,39 @@ impl MachineUse {
     }
 }
 
-/// Returns the use of each relay machine, in the whole usage intervals of the load.
+/// Returns the use of each relay machine, in the whole usage intervals of `seconds` or of the load.
 pub fn measure_machines(
     scenario: &Scenario,
     histories: &[MachineHistory],
+    seconds: Option<Range<u32>>,
 ) -> BTreeMap<usize, MachineUse> {
-    let interval_count = (scenario.duration_seconds / USAGE_INTERVAL_SECONDS).floor().max(1.0);
-    let end_second = (interval_count * USAGE_INTERVAL_SECONDS) as u32;
-    let (mut machines, mut finished_relays) = (BTreeMap::<_, MachineUse>::new(), BTreeSet::new());
+    let Range { start, end } = seconds.unwrap_or(0..scenario.duration_seconds as u32);
+    let interval = USAGE_INTERVAL_SECONDS as u32;
+    let start_second = start.next_multiple_of(interval);
+    let seconds = start_second..(end / interval * interval).max(start_second + interval);
+    let (mut machines, mut seen_records) = (BTreeMap::<_, MachineUse>::new(), BTreeSet::new());
     for MachineHistory { header, records } in histories {
         let machine = machines.entry(header.machine).or_default();
+        machine.start_second = start_second;
         machine.relay_count =
             header.relay_machines.values().filter(|&&index| index == header.machine).count();
         for record in records {
             match *record {
-                Record::MachineUsage { row, .. } if row.second < end_second => {
+                Record::MachineUsage { row, .. } if seconds.contains(&row.second) => {
                     machine.rows.push(row)
                 }
-                // The first record at `end_second` covers the interval before it.
-                Record::Usage { relay, resources, cpu_ms, egress_bytes }
-                    if resources.second < end_second
-                        || resources.second == end_second && finished_relays.insert(relay) =>
-                {
-                    machine.relay_cpu_seconds += cpu_ms as f64 / 1e3;
-                    machine.sent_bytes += egress_bytes;
+                Record::Usage {
+                    relay,
+                    resources: ResourceRow { second, .. },
+                    cpu_ms,
+                    egress_bytes,
+                } => {
+                    // The first record at a second covers the interval before it.
+                    let is_first = seen_records.insert((relay, second));
+                    if seconds.contains(&second.saturating_sub(is_first.into())) {
+                        machine.relay_cpu_seconds += cpu_ms as f64 / 1e3;
+                        machine.sent_bytes += egress_bytes;
+                    }
                 }
                 _ => {}
             }

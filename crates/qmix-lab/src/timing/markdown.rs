@@ -1,6 +1,7 @@
 //! The time table as Markdown.
 
 use std::fmt::{self, Formatter};
+use std::ops::Range;
 
 use super::table::{CascadeRow, Phase, SlowestMember, TimeTable};
 use super::table::{NEWSROOM_DELAY_COUNT, RECEIPT_DELAY_COUNT, SOURCE_DELAY_COUNT};
@@ -107,6 +108,9 @@ impl fmt::Display for SlowestMember {
 
 impl fmt::Display for TimeTable {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        if let Some(Range { start, end }) = self.seconds {
+            writeln!(formatter, "The tips and batches that began from {start} to {end} s:\n")?;
+        }
         write_phases(formatter, "Seconds of a tip", &self.tip_phases)?;
         let title = "Seconds from a batch's first report until an honest member had";
         write_phases(formatter, title, &self.batch_phases)?;

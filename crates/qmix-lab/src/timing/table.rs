@@ -1,6 +1,7 @@
 //! The report's `time_table`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use qmix::devnet::RelayId;
 use qmix_protocol::driver::Event;
@@ -11,7 +12,8 @@ use super::downtime::Downtimes;
 use super::machines::{MachineShare, measure_machines, summarize_machines};
 use super::path::{CausalGraph, Segment};
 use super::trace::{Breakdown, Category, Milestone};
-use crate::report::{DelayModel, Percentiles, Report};
+use crate::checker::resources::list_overloads;
+use crate::report::{DelayModel, Measurements, Percentiles, Report};
 use crate::runner::record::{MachineHistory, Record};
 use crate::scenario::Scenario;
 
@@ -24,6 +26,8 @@ pub(super) const NEWSROOM_DELAY_COUNT: f64 = 1.0;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct TimeTable {
+    /// The part of the load in which the table's tips and batches began, if not all of it.
+    pub seconds: Option<Range<u32>>,
     /// A tip's time to its receipt, from there to the inbox, in all, and from its batch's publication.
     pub tip_phases: Vec<Phase>,
     /// From a batch's first report until an honest member had finished the phase. A member that was down
@@ -45,7 +49,7 @@ pub struct TimeTable {
     pub slowest_member: Option<SlowestMember>,
     pub cascades: Vec<CascadeRow>,
     pub downloads: DownloadTimes,
-    /// The report's `generator_overloads`.
+    /// The report's `generator_overloads`, within `seconds`.
     pub starved_client_machines: Vec<String>,
 }
 
@@ -201,6 +205,15 @@ fn measure_members(paths: &[BatchPath]) -> BTreeMap<RelayId, Breakdown> {
     members
 }
 
+fn list_starved_machines(histories: &[MachineHistory], measurements: &Measurements) -> Vec<String> {
+    let list_findings = |history: &MachineHistory| {
+        let mut rows = history.list_client_rows();
+        rows.retain(|row| measurements.is_in_table(row.second.into()));
+        list_overloads(history.header.machine, &rows)
+    };
+    histories.iter().flat_map(list_findings).collect()
+}
+
 impl TimeTable {
     /// `histories` must not be empty.
     pub fn new(scenario: &Scenario, histories: &[MachineHistory], report: &Report) -> Self {
@@ -215,7 +228,8 @@ impl TimeTable {
                 graph.apply_emulated_delays(*relay, delays_ms);
             }
         }
-        let start_times = find_start_times(histories);
+        let mut start_times = find_start_times(histories);
+        start_times.retain(|_, time| report.measurements.is_in_table(*time));
         let mut paths = follow_paths(&graph, &start_times);
         let last_phase = (scenario.topology.groups_per_cascade - 1, Milestone::Certificate);
 
@@ -240,8 +254,10 @@ impl TimeTable {
         let intervals = start_times.iter().filter_map(|(&(cascade, number), time)| {
             Some((start_times.get(&(cascade, number + 1))? - time) as f32)
         });
-        let machines = measure_machines(scenario, histories);
+        let seconds = report.measurements.table_seconds.clone();
+        let machines = measure_machines(scenario, histories, seconds.clone());
         let mut table = Self {
+            seconds,
             tip_phases: Vec::new(),
             batch_phases,
             mean_link_delay_seconds: graph.compute_mean_link_delay(),
@@ -254,8 +270,8 @@ impl TimeTable {
             critical_path: Vec::new(),
             slowest_member: None,
             cascades: Vec::new(),
-            downloads: DownloadTimes::new(scenario, histories),
-            starved_client_machines: report.measurements.generator_overloads.clone(),
+            downloads: DownloadTimes::new(scenario, histories, &report.measurements),
+            starved_client_machines: list_starved_machines(histories, &report.measurements),
         };
         table.add_tip_phases(report, compute_limit(paths.get(&last_phase)));
 
@@ -300,10 +316,11 @@ impl TimeTable {
             let delivery = self.median_batch_interval_seconds / 2.0 + batch_limit + download;
             [receipt, delivery, receipt + delivery, download]
         });
+        let [receipt_seconds, delivery_seconds, end_to_end_seconds] = report.table_latencies;
         let phases = [
-            ("from submission to receipt", report.receipt_seconds),
-            ("from receipt to inbox", report.delivery_seconds),
-            ("in all", report.end_to_end_seconds),
+            ("from submission to receipt", receipt_seconds),
+            ("from receipt to inbox", delivery_seconds),
+            ("in all", end_to_end_seconds),
             ("from publication to inbox", self.downloads.seconds),
         ];
         for (index, (name, seconds)) in phases.into_iter().enumerate() {

@@ -11,6 +11,8 @@ use crate::scenario::Scenario;
 
 /// Bound on the encoded traces of all relays of a run, before compression.
 const MAX_RUN_TRACE_BYTES: f64 = (256 << 20) as f64;
+/// A relay of a larger network still gets this much, which holds every batch of 10 minutes.
+const MIN_RELAY_TRACE_BYTES: f64 = (1 << 20) as f64;
 /// The trace of one relay takes about this much while it records every batch.
 const TRACE_BYTES_PER_SECOND: f64 = 1500.0;
 /// A relay may use its budget for this time in advance.
@@ -191,7 +193,7 @@ pub struct TraceBudget {
 
 impl TraceBudget {
     pub fn new(scenario: &Scenario, relay_count: usize) -> Self {
-        let total_bytes = MAX_RUN_TRACE_BYTES / relay_count as f64;
+        let total_bytes = MIN_RELAY_TRACE_BYTES.max(MAX_RUN_TRACE_BYTES / relay_count as f64);
         let bytes_per_second = total_bytes / (scenario.duration_seconds + 2.0 * BURST_SECONDS);
         Self { bytes_per_second, total_bytes }
     }

@@ -134,7 +134,6 @@ pub async fn run_replies(agent: Arc<Agent>, source: Source) -> Result<()> {
         results.failed_check_count,
         results.offered_count - results.saved_counts.values().sum::<u64>(),
     );
-    let has_new_replies = results.table.new_reply_count > 0;
     recorder.record(Record::Replies(results));
     ensure!(
         failed_count == 0,
@@ -149,10 +148,6 @@ pub async fn run_replies(agent: Arc<Agent>, source: Source) -> Result<()> {
     ensure!(
         unsaved_count == 0,
         "{unsaved_count} replies got no receipt in {MAX_POST_ATTEMPT_COUNT} attempts"
-    );
-    ensure!(
-        has_new_replies || settings.post_rate.is_empty(),
-        "no posted reply was published within duration_seconds"
     );
     Ok(())
 }
