@@ -18,6 +18,7 @@ use super::feed::Feed;
 use super::fetcher::{Fetcher, ReadOutcome, Route};
 use super::latencies::MIN_HEDGE_DELAY;
 use super::progress::ByteCounts;
+use super::reader::PAGE_OVERHEAD_BYTES;
 use crate::threads::run_sized_computation;
 
 /// If a certified part is incomplete after this time, the reader follows every member. If it already
@@ -34,7 +35,7 @@ pub const FEED_LAG_TIMEOUT: Duration = Duration::from_secs(10);
 const SLOW_BATCH_DURATION: Duration = Duration::from_millis(2500);
 /// After this many slow batches in a row, the reader requests pages, which take the fewest bytes.
 const MAX_SLOW_BATCH_COUNT: u32 = 2;
-/// It does so for this many batches. A member that sent a wrong shard is not followed for as many.
+/// It does so for this many batches. A member that sent a wrong or surplus shard is not followed for as many.
 const SUSPENDED_BATCH_COUNT: u64 = 16;
 /// A reader that is this many batches behind opens no feeds.
 const MAX_LAG_BATCH_COUNT: u64 = 2;
@@ -53,11 +54,13 @@ pub(super) struct FeedReader {
     last_batch: BatchNumber,
     /// A moving average of the bucket's entries in a batch times the batch's packets.
     mean_load: f64,
+    /// An upper bound on one member's frames of the latest batch that has been begun.
+    batch_bytes: usize,
     code: FeedCode,
     feeds: Vec<Feed>,
     /// The members whose feeds have ended during the current batch.
     failed_members: MemberSet,
-    /// The batch from which each member that sent a wrong shard is followed again.
+    /// The batch from which each member that sent a wrong or surplus shard is followed again.
     suspensions: BTreeMap<MemberIndex, BatchNumber>,
     /// A batch that has been read, and the time after which a feed without it is replaced.
     lag_check: (BatchNumber, Instant),
@@ -75,6 +78,7 @@ impl FeedReader {
             first_batch: BatchNumber(1),
             last_batch: BatchNumber(0),
             mean_load: 0.0,
+            batch_bytes: 0,
             code: FeedCode::Copies,
             feeds: Vec::new(),
             failed_members: MemberSet::EMPTY,
@@ -96,6 +100,9 @@ impl FeedReader {
             first_page.page_count() as usize * page.entries.len() / BUCKET_ENTRY_BYTES;
         let load = entry_count as f64 * f64::from(page.certificate.statement.packet_count);
         self.mean_load += LOAD_WEIGHT * (load - self.mean_load);
+        self.batch_bytes =
+            first_page.page_count() as usize * (page.entries.len() + PAGE_OVERHEAD_BYTES);
+        self.feeds.iter_mut().for_each(|feed| feed.max_bytes += self.batch_bytes);
     }
 
     /// Returns whether `batch`, which is the reader's next one, is to be read from feeds.
@@ -170,15 +177,25 @@ impl FeedReader {
         let Fetcher { group, bucket, .. } = &*self.fetcher;
         let query = FeedQuery { bucket: *bucket, first_batch, code: self.code };
         let members = self.choose_members(is_late).difference(self.list_followed_members());
-        self.feeds.extend(members.iter().map(|member| Feed::open(group.clone(), member, query)));
+        let open_feed = |member| Feed::open(group.clone(), member, query, self.batch_bytes);
+        self.feeds.extend(members.iter().map(open_feed));
         let required_count = self.code.get_required_count(&group.committee);
         self.feeds.len() >= required_count.max(group.committee.fault_count() + 1)
     }
 
-    /// Closes the feeds of `members`, and moves them to the end of the reader's order.
-    fn close_feeds(&mut self, members: MemberSet) {
+    /// Closes the feeds of `members`, and moves them to the end of the reader's order. Those whose feeds
+    /// are faulty are suspended from `batch` on.
+    fn close_feeds(&mut self, members: MemberSet, batch: BatchNumber) {
         members.iter().for_each(|member| self.fetcher.requests.record_failure(member));
-        self.feeds.retain(|feed| !members.contains(feed.member));
+        let closed_feeds = self.feeds.extract_if(.., |feed| members.contains(feed.member));
+        let faulty_members =
+            closed_feeds.filter(|feed| feed.is_faulty).map(|feed| feed.member).collect();
+        self.suspend_members(faulty_members, batch);
+    }
+
+    fn suspend_members(&mut self, members: MemberSet, batch: BatchNumber) {
+        let end_batch = BatchNumber(batch.0 + SUSPENDED_BATCH_COUNT);
+        self.suspensions.extend(members.iter().map(|member| (member, end_batch)));
     }
 
     /// Replaces the feeds that lag, and suspends all feeds if they are too slow.
@@ -189,7 +206,7 @@ impl FeedReader {
             let members =
                 feeds.filter_map(|feed| (!feed.has_reached(due_batch)).then_some(feed.member));
             let members = members.collect();
-            self.close_feeds(members);
+            self.close_feeds(members, batch);
             self.lag_check = (batch, Instant::now() + FEED_LAG_TIMEOUT);
         }
         self.slow_batch_count = if is_slow { self.slow_batch_count + 1 } else { 0 };
@@ -225,7 +242,7 @@ impl FeedReader {
                 (member, shard) = read_any_shard(&mut self.feeds, awaited_members, id) => {
                     let Some(shard) = shard else {
                         self.failed_members.insert(member);
-                        self.close_feeds(MemberSet::of(member));
+                        self.close_feeds(MemberSet::of(member), batch);
                         continue;
                     };
                     answered_members.insert(member);
@@ -237,9 +254,8 @@ impl FeedReader {
                     if decoder.is_certified() {
                         group.record_certified_batch(batch);
                     }
-                    let end_batch = BatchNumber(batch.0 + SUSPENDED_BATCH_COUNT);
-                    self.suspensions.extend(decoder.get_faulty_members().iter().map(|member| (member, end_batch)));
-                    self.close_feeds(decoder.get_faulty_members());
+                    self.suspend_members(decoder.get_faulty_members(), batch);
+                    self.close_feeds(decoder.get_faulty_members(), batch);
                     if pages.is_some() {
                         return pages;
                     }

@@ -74,7 +74,7 @@ impl Fetcher {
         Self { requests: Requests::new(group.clone(), members), group, bucket, deletion_quorum }
     }
 
-    /// Returns the f+1 members at which the reader polls for the next batch.
+    /// Returns f+1 of the members at which the reader polls for the next batch.
     pub fn list_polled_members(&self) -> Vec<MemberIndex> {
         let mut members = self.requests.list_members(false);
         members.truncate(self.group.committee.fault_count() + 1);
@@ -103,14 +103,16 @@ impl Fetcher {
     /// Waits for the first batch of `query` to exist, and retries without limit.
     ///
     /// It asks one member. If that fails or is late, it asks f more at once, so that an honest member
-    /// has the request after at most one hedge delay. The first valid reply cancels the other
-    /// requests, so a member that is slow because it is busy sends no duplicate.
+    /// has the request after at most one hedge delay. A long poll uses f+1 more, since an honest member
+    /// may still lack a new batch. The first valid reply cancels the other requests, so a member that is
+    /// slow because it is busy sends no duplicate.
     pub async fn fetch_pages(&self, query: ReadQuery, route: Route) -> ReadOutcome {
         let fault_count = self.group.committee.fault_count();
         // An honest member may not have the latest batch yet.
         let last_due_batch = BatchNumber(query.batch.0 + u64::from(query.batch_count) - 1)
             .min(self.group.get_latest_batch().previous().unwrap_or_default());
         let is_long_poll = matches!(route, Route::LongPoll);
+        let hedge_count = fault_count + usize::from(is_long_poll);
         let mut members = self.requests.list_members(!is_long_poll);
         let (mut attempt_count, mut backoff_factor): (usize, u32) = (1, 1);
         if let Route::Hedged(preferred_members) = route {
@@ -143,7 +145,7 @@ impl Fetcher {
                 let duration = REQUEST_TIMEOUT * backoff_factor;
                 self.requests.start_request(member, query, time, duration).receive_reply()
             }));
-            let next_members = waiting.iter().take(fault_count).map(|item| item.0).collect();
+            let next_members = waiting.iter().take(hedge_count).map(|item| item.0).collect();
             tokio::select! {
                 biased;
                 Some((member, request_time, reply)) = attempts.next() => {
@@ -166,7 +168,7 @@ impl Fetcher {
                             self.requests.record_failure(member);
                             waiting.push_back(retry);
                             if self.group.get_latest_batch() >= query.batch {
-                                attempt_count = attempt_count.max(fault_count + 1);
+                                attempt_count = attempt_count.max(hedge_count + 1);
                             }
                         }
                         Answer::DeletedThrough(last_batch) => {
@@ -212,7 +214,7 @@ impl Fetcher {
                     }
                     // An honest member is among f+1 attempts, so the local link may be the cause.
                     backoff_factor = MAX_BACKOFF_FACTOR.min(backoff_factor * 2);
-                    attempt_count = attempt_count.max(fault_count) + 1;
+                    attempt_count = attempt_count.max(hedge_count) + 1;
                     hedge_start = Some(Instant::now());
                 }
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use qmix_protocol::{MemberIndex, MemberSet};
 use tokio::time::Instant;
 
-/// The time after a batch's certificate at which a page is requested from f more members. It covers
+/// The time after a batch's certificate at which a page is requested from further members. It covers
 /// two round trips of 600 ms, and is a term of the delivery bound in `docs/architecture.md`.
 pub const MIN_HEDGE_DELAY: Duration = Duration::from_millis(1250);
 /// A member that was slow or failed is tried again after this time.

@@ -27,9 +27,9 @@ use super::fetcher::{Fetcher, ReadOutcome, Route, TARGET_LATENCY};
 use super::first_pages::FirstPages;
 use super::requests::Request;
 
-/// Memory of a page apart from its entries.
-const PAGE_OVERHEAD_BYTES: usize = 2048;
-const PAGE_BYTES: usize = PAGE_ENTRY_COUNT * BUCKET_ENTRY_BYTES;
+/// Exceeds the size of a page apart from its entries, in memory and in a feed.
+pub(super) const PAGE_OVERHEAD_BYTES: usize = 2048;
+pub(super) const PAGE_BYTES: usize = PAGE_ENTRY_COUNT * BUCKET_ENTRY_BYTES;
 /// A chunk takes no further page once its entries have this size.
 const CHUNK_BYTES: usize = 8 << 20;
 /// The next batch may be this many times as large as the last one, and need no further round trip.
@@ -71,7 +71,7 @@ pub struct BucketReader {
     _task: JoinSet<()>,
 }
 
-/// The f+1 members that a [`BucketReader`] polls. A request to them needs no new connection.
+/// f+1 of the members that a [`BucketReader`] polls. A request to them needs no new connection.
 pub struct PolledMembers(Arc<Fetcher>);
 
 impl PolledMembers {

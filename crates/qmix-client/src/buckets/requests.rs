@@ -60,7 +60,7 @@ impl Drop for PendingRequest {
 pub(super) struct Requests {
     group: Arc<ExitGroup>,
     latencies: Arc<Mutex<Latencies>>,
-    /// The first member gets the long poll for pages, and the next f those for the certificate.
+    /// The first member gets the long poll for pages, and the next f+1 those for the certificate.
     poll_order: Mutex<Vec<MemberIndex>>,
     /// Each unanswered page request holds a clone of its member's token.
     request_tokens: Vec<Arc<()>>,

@@ -241,6 +241,59 @@ async fn member_with_a_wrong_shard_is_not_followed_again() {
     .await;
 }
 
+/// The member sends each right shard too, after an earlier one that is repeated or enlarged.
+#[tokio::test]
+async fn member_that_sends_useless_shards_is_not_followed_again() {
+    for (repeat_count, shard_bytes) in [(1000, 0), (1, 1 << 20)] {
+        let mut group = start_group();
+        run_with_paused_clock(async {
+            let (mut reader, _) = start_reader(&mut group, LARGE_ENTRY_COUNT).await;
+            group.set_rewriter(0, move |operation, _, reply| {
+                let Ok((_, mut shard)) = borsh::from_slice::<(u32, PartShard)>(&reply) else {
+                    return reply;
+                };
+                assert_eq!(operation, "feed");
+                shard.certificate.statement.position.number.0 -= 1;
+                shard.shard = vec![0; shard_bytes].into();
+                [shard.encode_frame().repeat(repeat_count), reply].concat()
+            });
+            // The part needs the shard of member 0, or a later one.
+            let batch = group.build_batch(&[(0, LARGE_ENTRY_COUNT)]);
+            group.deliver_batch(&batch, 0..4);
+            assert_eq!(wait_for_feeds(&group, 6).await, [1, 2, 3, 4, 5, 6]);
+            group.deliver_batch(&batch, 4..MEMBER_COUNT);
+            assert_eq!(group.read_to_end(&mut reader).await.pages.len(), 1);
+            for _ in 0..2 {
+                expect_large_batch(&mut group, &mut reader, LARGE_ENTRY_COUNT).await;
+            }
+            assert_eq!(count_feed_requests(&group), MEMBER_COUNT);
+        })
+        .await;
+    }
+}
+
+/// Its shards are useless too, but they are not more than the bucket's.
+#[tokio::test]
+async fn member_whose_shards_arrive_after_their_batches_is_still_followed() {
+    for (entry_count, required_count) in [(SMALL_ENTRY_COUNT, 1), (LARGE_ENTRY_COUNT, 4)] {
+        let mut group = start_group();
+        run_with_paused_clock(async {
+            let (mut reader, members) = start_reader(&mut group, entry_count).await;
+            let batches = [0, entry_count].map(|tip_count| group.build_batch(&[(0, tip_count)]));
+            for batch in &batches {
+                group.deliver_batch(batch, members[1..].iter().copied());
+            }
+            group.read_to_end(&mut reader).await;
+            batches.iter().for_each(|batch| group.deliver_batch(batch, [members[0]]));
+            // This part needs the shard of the late member.
+            let entries = add_batch(&mut group, entry_count, true, &members[..required_count]);
+            expect_entries(&group, &mut reader, &entries).await;
+            assert_eq!(count_feed_requests(&group), members.len());
+        })
+        .await;
+    }
+}
+
 #[tokio::test]
 async fn reader_requests_pages_if_four_members_withhold_their_feeds() {
     let mut group = start_group();

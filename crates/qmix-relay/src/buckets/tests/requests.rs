@@ -29,7 +29,7 @@ async fn wait_for_reads(group: &Group, min_count: usize) {
 }
 
 #[tokio::test]
-async fn late_page_is_requested_from_two_more_members_at_once() {
+async fn late_page_is_requested_from_three_more_members_at_once() {
     let group = Group::start_shared(1);
     ALL_MEMBERS.for_each(|member| group.set_behavior(member, Behavior::Stall));
     let client = group.connect_client();
@@ -43,7 +43,26 @@ async fn late_page_is_requested_from_two_more_members_at_once() {
         assert_eq!(list_read_counts(&group).iter().sum::<usize>(), 1, "a hedge was early");
         // A second hedge would need twice `MIN_HEDGE_DELAY` more.
         tokio::time::advance(MIN_HEDGE_DELAY / 2).await;
-        wait_for_reads(&group, 3).await;
+        wait_for_reads(&group, 4).await;
+    })
+    .await;
+}
+
+/// The first three members in the reader's order send neither the certificate nor the page.
+#[tokio::test]
+async fn page_needs_one_hedge_delay_while_two_members_withhold_it_and_one_lags() {
+    let mut group = Group::start_shared(1);
+    let client = group.connect_client();
+    for member in &client.member_order[..3] {
+        group.set_behavior(member.index(), Behavior::Stall);
+    }
+    run_with_paused_clock(async {
+        let mut reader = group.start_reader(client.clone(), 1);
+        wait_for_reads(&group, 1).await;
+        group.add_batch(&[(0, 1)]);
+        client.wait_until_certified(BatchNumber(1)).await;
+        tokio::time::advance(MIN_HEDGE_DELAY).await;
+        assert_eq!(group.read_to_end(&mut reader).await.pages.len(), 1);
     })
     .await;
 }
@@ -96,7 +115,7 @@ async fn busy_members_send_a_page_once() {
 
 /// Each member that a newsroom asks needs a connection and its own IP packets.
 #[tokio::test]
-async fn current_newsroom_uses_f_plus_one_members() {
+async fn current_newsroom_uses_f_plus_two_members() {
     let mut group = Group::start_shared(1);
     let mut newsroom = group.start_newsroom(0);
     let mut counts = Vec::new();
@@ -112,7 +131,7 @@ async fn current_newsroom_uses_f_plus_one_members() {
         counts.push(group.network.list_received_bytes()[&CASCADE].clone());
     }
     let is_used = |&member: &usize| counts[12][member] > counts[1][member];
-    assert_eq!(ALL_MEMBERS.filter(is_used).count(), 3, "{counts:?}");
+    assert_eq!(ALL_MEMBERS.filter(is_used).count(), 4, "{counts:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
