@@ -57,7 +57,10 @@ pub(crate) struct CascadeDraw<'a> {
     /// The cascades among which the first of `ids` was drawn.
     candidates: BTreeSet<CascadeId>,
     refusing_ids: BTreeSet<CascadeId>,
-    is_confirmed: bool,
+    /// The size of the confirmed set from which `ids` were drawn.
+    confirmed_count: Option<usize>,
+    /// The source has drawn again after an acceptance.
+    has_redrawn: bool,
 }
 
 impl<'a> CascadeDraw<'a> {
@@ -80,7 +83,15 @@ impl<'a> CascadeDraw<'a> {
         }
         let (start_time, refusing_ids) =
             (uses_open_set.then(|| session.io.get_time()), BTreeSet::new());
-        Self { session, start_time, ids: ids.into(), candidates, refusing_ids, is_confirmed: false }
+        Self {
+            session,
+            start_time,
+            ids: ids.into(),
+            candidates,
+            refusing_ids,
+            confirmed_count: None,
+            has_redrawn: false,
+        }
     }
 
     /// Continues with the other cascades of the confirmed set, if there is one.
@@ -92,14 +103,18 @@ impl<'a> CascadeDraw<'a> {
     }
 
     /// Returns whether the source stays with the cascade `id`, which accepts. It draws again, once, if
-    /// the set has a cascade that had no chance in the first draw.
+    /// the set has a cascade that had no chance in the first draw, or has doubled since a confirmed draw.
+    /// In a steep rise, one more second of sources would overload the cascades that were open before.
     pub fn handle_acceptance(&mut self, id: CascadeId) -> bool {
-        let set = self.get_fresh_set().filter(|_| !self.is_confirmed);
-        let Some(set) =
-            set.filter(|set| set.cascades.iter().any(|id| !self.candidates.contains(id)))
+        let has_grown = |set: &OpenSetSummary| match self.confirmed_count {
+            None => set.cascades.iter().any(|id| !self.candidates.contains(id)),
+            Some(count) => set.cascades.len() >= 2 * count,
+        };
+        let Some(set) = self.get_fresh_set().filter(|set| !self.has_redrawn && has_grown(set))
         else {
             return true;
         };
+        self.has_redrawn = true;
         self.draw_from(set);
         self.ids.front().is_none_or(|&first_id| first_id == id)
     }
@@ -109,8 +124,9 @@ impl<'a> CascadeDraw<'a> {
     }
 
     fn draw_from(&mut self, OpenSetSummary { cascades: mut ids, .. }: OpenSetSummary) {
+        self.confirmed_count = Some(ids.len());
         ids.retain(|id| !self.refusing_ids.contains(id));
         self.session.shuffle(&mut ids);
-        (self.ids, self.is_confirmed) = (ids.into(), true);
+        self.ids = ids.into();
     }
 }

@@ -18,9 +18,15 @@ const CLOSING_UTILIZATION: f64 = 0.3;
 const SHORTENING_UTILIZATION: f64 = 0.45;
 /// It is also the longest page interval, so every page has adopted an interval of this age.
 pub const CALM_PERIOD: Duration = Duration::from_secs(120);
-/// The time from a rise of the load until an opened cascade takes packets.
-const FORECAST_HORIZON: Duration = Duration::from_secs(6);
+/// The forecast that starts an opening. Its horizon is the time until an opened cascade takes packets.
+const SHORT_FORECAST: Forecast = Forecast { horizon: Duration::from_secs(6), max_load_factor: 2.0 };
+/// The forecast for which cascades open. In a rise's first seconds, the measured slope is a fraction of the
+/// true one, and each further step would leave the open cascades overloaded for another batch.
+const LONG_FORECAST: Forecast =
+    Forecast { horizon: Duration::from_secs(40), max_load_factor: 10.0 };
 const SLOPE_WINDOW: Duration = Duration::from_secs(2);
+/// A return to a load of this age is no rise. The load dips for less time while a cascade is replaced.
+const BASELINE_WINDOW: Duration = Duration::from_secs(20);
 /// A rise by up to this factor within [`SLOPE_WINDOW`] may be noise, which extrapolation would triple.
 const NOISE_FACTOR: f64 = 1.25;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
@@ -35,6 +41,13 @@ const MIN_COVER_FRACTION: f64 = 0.1;
 const INTERVAL_STEP_MS: u32 = 1000;
 /// At the directory's interval, a page sends to each of up to this many cascades.
 const MAX_COVERED_CASCADE_COUNT: usize = 4;
+
+#[derive(Clone, Copy, Debug)]
+struct Forecast {
+    horizon: Duration,
+    /// The forecast is at most this multiple of the load, which bounds how thin a burst can make the crowds.
+    max_load_factor: f64,
+}
 
 /// Rates are in packets per second.
 #[derive(Clone, Copy, Debug)]
@@ -72,11 +85,19 @@ pub(super) struct Planner {
     /// The loads of the calm period, and one before it. There is no gap between them.
     samples: VecDeque<(Time, f64)>,
     tip_estimate: TipEstimate,
+    /// The `open_count` of the previous observation.
+    open_count: Option<usize>,
+    /// The last time at which `open_count` grew.
+    opening_time: Option<Time>,
 }
 
 impl Planner {
     pub fn compute_plan(&mut self, now: Time, observation: &Observation) -> Plan {
         self.record_load(now, observation.load);
+        let previous_count = self.open_count.replace(observation.open_count);
+        if previous_count.is_some_and(|count| count < observation.open_count) {
+            self.opening_time = Some(now);
+        }
         Plan {
             open_count: self.compute_open_count(now, observation),
             page_interval_ms: self.compute_page_interval(now, observation),
@@ -103,14 +124,17 @@ impl Planner {
         (now.since(self.samples.front()?.0) >= CALM_PERIOD).then(|| loads.fold(load, f64::max))
     }
 
-    /// Extrapolates a rise, to at most twice `load`.
-    fn forecast_load(&self, now: Time, load: f64) -> f64 {
-        let earlier = self.samples.iter().rfind(|&&(time, _)| now.since(time) >= SLOPE_WINDOW);
-        let rise = earlier.map_or(0.0, |&(time, earlier_load)| {
-            (load - NOISE_FACTOR * earlier_load)
-                * FORECAST_HORIZON.div_duration_f64(now.since(time))
+    /// Extrapolates a rise above the recent loads.
+    fn forecast_load(&self, now: Time, load: f64, forecast: Forecast) -> f64 {
+        let is_earlier = |&&(time, _): &&(Time, f64)| {
+            (SLOPE_WINDOW..=BASELINE_WINDOW).contains(&now.since(time))
+        };
+        let mut earlier = self.samples.iter().filter(is_earlier);
+        let baseline = earlier.clone().map(|&(_, load)| load).fold(0.0, f64::max);
+        let rise = earlier.next_back().map_or(0.0, |&(time, _)| {
+            (load - NOISE_FACTOR * baseline) * forecast.horizon.div_duration_f64(now.since(time))
         });
-        load + rise.clamp(0.0, load)
+        (load + rise).clamp(load, forecast.max_load_factor * load)
     }
 
     fn compute_open_count(&self, now: Time, observation: &Observation) -> usize {
@@ -118,9 +142,14 @@ impl Planner {
         // The rise that a shorter page interval causes ends by itself.
         let may_be_shortened =
             observation.interval_age < SETTLING_TIME && open_count <= observation.get_min_count();
-        let forecast = if may_be_shortened { load } else { self.forecast_load(now, load) };
-        if forecast > OPENING_UTILIZATION * capacity {
-            let missing_capacity = forecast / TARGET_UTILIZATION - capacity;
+        let forecast_load = |forecast| match may_be_shortened {
+            true => load,
+            false => self.forecast_load(now, load, forecast),
+        };
+        let is_opening = self.opening_time.is_some_and(|time| now.since(time) < SETTLING_TIME);
+        let forecast = if is_opening { LONG_FORECAST } else { SHORT_FORECAST };
+        if forecast_load(forecast) > OPENING_UTILIZATION * capacity {
+            let missing_capacity = forecast_load(LONG_FORECAST) / TARGET_UTILIZATION - capacity;
             return open_count.saturating_add((missing_capacity / cascade_rate).ceil() as usize);
         }
         let remaining_capacity = capacity * (1.0 - 1.0 / open_count as f64);
@@ -201,5 +230,38 @@ impl TipEstimate {
             self.tip_load = (load - cover_load).clamp(0.0, load);
         }
         self.tip_load
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the planned count for two cascades of 1,000 packets/s, after 30 s of `earlier_load`.
+    fn plan_open_count(earlier_load: f64, load: f64) -> usize {
+        let mut planner = Planner::default();
+        let mut compute_count = |step: u32, load| {
+            let observation = Observation {
+                load,
+                capacity: 2000.0,
+                cascade_rate: 1000.0,
+                open_count: 2,
+                pinned_count: 2,
+                page_interval_ms: None,
+                directory_interval_ms: 1250,
+                membership_age: CALM_PERIOD,
+                interval_age: CALM_PERIOD,
+            };
+            planner.compute_plan(Time(SAMPLE_INTERVAL * step), &observation).open_count
+        };
+        (0..60).for_each(|step| assert_eq!(compute_count(step, earlier_load), 2));
+        compute_count(60, load)
+    }
+
+    #[test]
+    fn burst_needs_a_quarter_of_the_open_rate_and_opens_for_at_most_ten_times_its_load() {
+        let counts = [(0.0, 500.0), (0.0, 590.0), (400.0, 700.0), (900.0, 1100.0)]
+            .map(|(earlier_load, load)| plan_open_count(earlier_load, load));
+        assert_eq!(counts, [2, 15, 12, 3]);
     }
 }

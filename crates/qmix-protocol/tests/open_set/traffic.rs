@@ -16,7 +16,7 @@ use crate::world::{GROUP_SIZE, Node};
 pub const CASCADE_RATE: f64 = 942.0;
 const DEACTIVATION_SECONDS: Range<f64> = 9.0..13.0;
 /// The time constant of a member's measured rates.
-const AVERAGING_SECONDS: f64 = 1.5;
+const AVERAGING_SECONDS: f64 = 3.0;
 /// A refused source draws again after this many steps.
 const RETRY_STEP_COUNT: usize = 10;
 /// A refused source asks this many gateways.
@@ -143,6 +143,8 @@ pub struct Traffic {
     /// The lowest ratio between the draws of an accepting cascade and those of the busiest one.
     pub min_relative_share: f64,
     pub max_accepting_count: usize,
+    /// The highest rate that a cascade has accepted, averaged over [`AVERAGING_SECONDS`].
+    pub max_accepted_rate: f64,
 }
 
 impl Traffic {
@@ -150,6 +152,7 @@ impl Traffic {
 
     pub fn reset_statistics(&mut self) {
         (self.saved_tips, self.min_relative_share, self.max_accepting_count) = (Vec::new(), 1.0, 0);
+        self.max_accepted_rate = 0.0;
     }
 
     /// Returns the seconds within which 99.9% of the tips had a receipt.
@@ -187,6 +190,7 @@ impl Traffic {
             saved_fraction += cascade.share * if offered > 0.0 { accepted / offered } else { 1.0 };
             let weight = seconds / AVERAGING_SECONDS;
             cascade.accepted_rate += weight * (accepted - cascade.accepted_rate);
+            self.max_accepted_rate = self.max_accepted_rate.max(cascade.accepted_rate);
             cascade.refused_rate +=
                 weight * (REFUSAL_MULTIPLE * (offered - accepted) - cascade.refused_rate);
         }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::driver::{Driver, Step, to_time};
 use super::group::Behavior;
@@ -67,6 +68,27 @@ fn choice_is_uniform_for_a_new_source_and_for_one_with_an_obsolete_set() {
         choose_cascade(driver);
         driver.set_open_set(&[1, 2, 5], None);
     });
+}
+
+#[test]
+fn source_draws_again_if_the_set_doubles_during_its_second_health_check() {
+    // Each range holds 3 standard deviations around the expected count.
+    for (grown_ids, expected_count) in [(&[0, 1, 2, 3][..], 80..=120), (&[0, 1, 2], 0..=0)] {
+        let driver: &mut ChoiceDriver = &mut Driver::with_reserves(0, 12, &[0, 1]);
+        let (mut choice_count, mut moved_count) = (0, 0);
+        while choice_count < 200 {
+            driver.source = driver.source.clone_as_new_process();
+            driver.set_open_set(&[0, 1], None);
+            start_choice(driver);
+            // A first contact that is open has accepted by then. A closed one has confirmed the set.
+            if driver.run_until(driver.now + Duration::from_millis(350)).is_none() {
+                driver.set_open_set(grown_ids, None);
+                choice_count += 1;
+                moved_count += usize::from(driver.finish_task().unwrap().0.cascade.0 >= 2);
+            }
+        }
+        assert!(expected_count.contains(&moved_count), "{moved_count} moved to {grown_ids:?}");
+    }
 }
 
 #[test]

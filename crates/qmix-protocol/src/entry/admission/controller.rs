@@ -74,6 +74,11 @@ impl Controller {
         self.pipeline.add_batch(self.clock, number, lane_packet_counts, self.cover_count);
     }
 
+    /// Returns the packets per second of the cover, at the default batch interval.
+    pub fn compute_cover_rate(&self) -> f64 {
+        self.cover_count / Parameters::BATCH_INTERVAL.as_secs_f64()
+    }
+
     /// Returns the packets per second that all lanes may take together, if that is below `load.max_rate`.
     /// `elapsed` is the time since the last call in which the cascade was able to deliver.
     pub fn update_rate_limit(
@@ -92,7 +97,7 @@ impl Controller {
         let estimates = self.pipeline.update_estimates(self.clock, load.link_delay, load.groups);
         let rate = self.update_prediction(&estimates, load);
         // With a trickle of tips, whoever delays the links could leave a source alone in its batch.
-        let min_rate = self.cover_count / Parameters::BATCH_INTERVAL.as_secs_f64();
+        let min_rate = self.compute_cover_rate();
         let limit = self.rate_limit.unwrap_or(load.max_rate);
         let is_closed = rate < min_rate / 2.0
             && limit <= min_rate

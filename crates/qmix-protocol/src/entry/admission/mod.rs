@@ -392,13 +392,15 @@ impl Admission {
     }
 
     fn update_min_priority(&mut self, context: &Context, view: &View) {
-        let limits = &self.limits;
+        let (limits, lane_load) = (&self.limits, self.compute_honest_lane_load(context));
+        let quorum_size = context.committee().quorum_size() as f64;
         let pressure = Pressure {
             burst_seconds: self.lanes[self.own_lane.index()].burst_count
                 / limits.count_packets_in(1.0, limits.rate, Check::HEALTH),
             predicted_seconds: self.controller.predicted_seconds,
             peeling_utilization: view.peeling_utilization,
-            load_fraction: self.compute_honest_lane_load(context) / limits.nominal_rate,
+            load_fraction: lane_load / limits.nominal_rate,
+            cover_ratio: lane_load * quorum_size / self.controller.compute_cover_rate(),
         };
         self.min_priority = pressure.compute_min_priority();
     }

@@ -14,7 +14,9 @@ const PREDICTED_SECONDS: Range<f64> = 17.0..23.0;
 const MAX_BALANCED_FRACTION: f64 = 0.75;
 /// Over this range, a starved member leaves its sources' TLS handshakes to other gateways.
 const PEELING_UTILIZATION: Range<f64> = crate::health::MAX_PEELING_UTILIZATION..0.8;
-/// Below this part of the nominal rate, refusals would thin the crowd and hardly shorten a batch's time.
+/// With a smaller ratio of packets to cover, refusals would thin the crowd and hardly shorten a batch's time.
+const COVER_RATIO: Range<f64> = 0.25..0.5;
+/// A cascade whose nominal rate is below that of the cover sheds from this part of its rate on.
 const LOAD_FRACTION: Range<f64> = 0.4..0.6;
 
 pub(super) struct Pressure {
@@ -25,6 +27,8 @@ pub(super) struct Pressure {
     pub peeling_utilization: f64,
     /// The load of the (f+1)-th busiest lane, divided by its nominal rate.
     pub load_fraction: f64,
+    /// The load of 2f+1 such lanes, divided by the rate of the cover.
+    pub cover_ratio: f64,
 }
 
 /// Returns 0 up to the start of `range`, and 1 from its end on.
@@ -36,9 +40,11 @@ impl Pressure {
     pub fn compute_min_priority(&self) -> Priority {
         let balanced_fraction =
             MAX_BALANCED_FRACTION * normalize_value(self.predicted_seconds, PREDICTED_SECONDS);
+        let max_fraction = normalize_value(self.cover_ratio, COVER_RATIO)
+            .max(normalize_value(self.load_fraction, LOAD_FRACTION));
         let moved_fraction = (normalize_value(self.peeling_utilization, PEELING_UTILIZATION))
             .max(balanced_fraction)
-            .min(normalize_value(self.load_fraction, LOAD_FRACTION));
+            .min(max_fraction);
         let class_count = 2.0 * normalize_value(self.burst_seconds, BURST_SECONDS);
         Priority::from_refused_classes(class_count.max(moved_fraction))
     }
@@ -53,6 +59,7 @@ mod tests {
         predicted_seconds: 16.0,
         peeling_utilization: 0.45,
         load_fraction: 1.0,
+        cover_ratio: 0.0,
     };
 
     #[test]
@@ -72,6 +79,7 @@ mod tests {
     #[test]
     fn delay_does_not_thin_the_crowd_of_a_lightly_loaded_cascade() {
         let slow = Pressure { predicted_seconds: 99.0, peeling_utilization: 1.0, ..LOADED };
-        assert_eq!(Pressure { load_fraction: 0.4, ..slow }.compute_min_priority(), Priority::MIN);
+        let light = Pressure { load_fraction: 0.4, cover_ratio: 0.25, ..slow };
+        assert_eq!(light.compute_min_priority(), Priority::MIN);
     }
 }

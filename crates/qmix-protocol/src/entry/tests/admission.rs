@@ -263,3 +263,25 @@ fn filling_lane_refuses_first_requests_before_retries() {
     // The lane takes 100 packets/s, so it is then 0.4, 1.0, 1.6 and 2.2 s ahead.
     assert_eq!([40, 60, 60, 60].map(&mut count_refused_classes), [0, 1, 2, 3]);
 }
+
+/// The load is at most 6% of the stated rate, as on machines that carry much less than their links.
+#[test]
+fn slow_cascade_refuses_first_requests_far_below_its_rate_unless_its_crowd_is_small() {
+    // Three lanes take 300 or 60 packets/s, where the cover is 286.
+    for (step_count, expected_priority) in [(1, Priority(96)), (5, Priority::MIN)] {
+        let mut group = build_group(5000);
+        let run_load = |group: &mut Group, seconds: usize| {
+            for _ in 0..100 * seconds / step_count {
+                (0..3).for_each(|gateway| _ = group.submit_new_packet(gateway));
+                (0..step_count).for_each(|_| group.run_step());
+            }
+            group.get_status(3)
+        };
+        assert_eq!(run_load(&mut group, 5).min_priority, Some(Priority::MIN));
+        group.is_retiring = false;
+        let statuses = (0..25).map(|_| run_load(&mut group, 1));
+        let statuses = statuses.take_while(|status| status.refusal.is_none());
+        let priorities = statuses.map(|status| status.min_priority.unwrap());
+        assert_eq!(priorities.max(), Some(expected_priority), "step_count {step_count}");
+    }
+}
