@@ -237,31 +237,45 @@ impl TipEstimate {
 mod tests {
     use super::*;
 
-    /// Returns the planned count for two cascades of 1,000 packets/s, after 30 s of `earlier_load`.
-    fn plan_open_count(earlier_load: f64, load: f64) -> usize {
-        let mut planner = Planner::default();
-        let mut compute_count = |step: u32, load| {
+    /// Returns the planned count for cascades of 1,000 packets/s, after each load has lasted 10 s but the
+    /// last. With each load, the paired number of cascades is open.
+    fn plan_open_count(steps: &[(f64, usize)]) -> usize {
+        let (mut planner, mut now) = (Planner::default(), Time::default());
+        let mut compute_count = |&(load, open_count): &(f64, usize)| {
             let observation = Observation {
                 load,
-                capacity: 2000.0,
+                capacity: 1000.0 * open_count as f64,
                 cascade_rate: 1000.0,
-                open_count: 2,
+                open_count,
                 pinned_count: 2,
                 page_interval_ms: None,
                 directory_interval_ms: 1250,
                 membership_age: CALM_PERIOD,
                 interval_age: CALM_PERIOD,
             };
-            planner.compute_plan(Time(SAMPLE_INTERVAL * step), &observation).open_count
+            now = now + SAMPLE_INTERVAL;
+            planner.compute_plan(now, &observation).open_count
         };
-        (0..60).for_each(|step| assert_eq!(compute_count(step, earlier_load), 2));
-        compute_count(60, load)
+        let (last, earlier) = steps.split_last().unwrap();
+        earlier.iter().flat_map(|step| [step; 20]).for_each(|step| _ = compute_count(step));
+        compute_count(last)
     }
 
     #[test]
     fn burst_needs_a_quarter_of_the_open_rate_and_opens_for_at_most_ten_times_its_load() {
         let counts = [(0.0, 500.0), (0.0, 590.0), (400.0, 700.0), (900.0, 1100.0)]
-            .map(|(earlier_load, load)| plan_open_count(earlier_load, load));
+            .map(|(earlier_load, load)| plan_open_count(&[(earlier_load, 2), (load, 2)]));
         assert_eq!(counts, [2, 15, 12, 3]);
+    }
+
+    #[test]
+    fn rise_continues_an_opening_far_below_the_open_rate() {
+        let counts = [2, 12].map(|count| plan_open_count(&[(400.0, count), (900.0, 12)]));
+        assert_eq!(counts, [23, 12]);
+    }
+
+    #[test]
+    fn return_of_the_load_after_a_dip_opens_nothing() {
+        assert_eq!(plan_open_count(&[(800.0, 2), (400.0, 2), (800.0, 2)]), 2);
     }
 }

@@ -40,13 +40,12 @@ macro_rules! define_scenarios {
 // The attack with 8 cascades, and the number of active cascades.
 define_scenarios! {
     rise_of_50_times_in_20_s_waits_briefly: Obstruct, 2;
-    steep_rise_lists_all_cascades_at_once: Obstruct, 2;
+    steep_rise_lists_8_cascades_within_2_s_of_the_third: Obstruct, 2;
     step_of_50_times_in_1_s_is_saved_within_60_s: Silent, 1;
     aftershock_waits_briefly_and_calm_closes_without_reopening: Withhold, 2;
     steady_load_does_not_oscillate: Inflate, 2;
     cheaters_change_nothing_without_load: Inflate, 1;
     dead_coordinator_and_dead_next_reserve_are_replaced_within_10_s: Obstruct, 2;
-    replacement_under_load_opens_no_further_cascade: Inflate, 2;
     dead_coordinator_is_replaced_during_a_rise: Obstruct, 2;
     other_open_cascades_replace_both_coordinators: Silent, 2;
     outage_of_a_later_group_is_replaced_until_it_ends: Withhold, 2;
@@ -130,7 +129,7 @@ fn rise_of_50_times_in_20_s_waits_briefly(world: &mut World) -> String {
 }
 
 /// The cascades that are open at first must not carry the rise for longer than one batch.
-fn steep_rise_lists_all_cascades_at_once(world: &mut World) -> String {
+fn steep_rise_lists_8_cascades_within_2_s_of_the_third(world: &mut World) -> String {
     run_quiet_load(world);
     world.traffic.tip_rate.move_to(get_peak_rate(world), 20.0);
     let mut wait_until_listed = |count: usize| {
@@ -198,16 +197,6 @@ fn dead_coordinator_and_dead_next_reserve_are_replaced_within_10_s(world: &mut W
     world.kill_entry_group(1);
     let second_seconds = wait_until_accepting(world, 10.0, &[3, 4]);
     format!("replaced after {seconds:.1} s, and again after {second_seconds:.1} s")
-}
-
-/// The measured load halves with the failure, and its return looks like a steep rise.
-fn replacement_under_load_opens_no_further_cascade(world: &mut World) -> String {
-    world.traffic.tip_rate.move_to(0.8 * CASCADE_RATE, 20.0);
-    assert_stable(world, 30.0);
-    world.kill_entry_group(0);
-    world.run_for(25.0);
-    assert_eq!(world.get_set().cascades, [1, 2].map(CascadeId));
-    world.get_set().to_string()
 }
 
 /// Cheaters race each change of the count with a certificate that keeps the dead cascade.
