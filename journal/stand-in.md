@@ -189,3 +189,8 @@ The limits are for the median, with instant machines and unlimited bandwidth. Th
 - **The rise has no margin.** Of its 129 late tips, 109 were in one of the two cascades that carried it until the reserves opened.
 
 `reserve/epoch-change.toml` ran on the same machines. All 177,533 tips were saved, but **355 took over 30 s**, up to 34.2 s, and 316 of them were in cascade 0.
+
+## The third rehearsal
+
+Do the [steeper opening](steep-rise.md) and the new order of mixing jobs remove the late tips of the rise and the peak, at the full run's slope? Does the generator now keep its newsrooms
+healthy past the network's limit? The machines are those of the second rehearsal, with two more for clients and a larger one for the busiest source.
