@@ -95,6 +95,10 @@ impl Session {
                         continue;
                     }
                 }
+                // A page's standard packets find a newer version, and its large cover would search too often.
+                Err(RefusalError::NoActiveCascade) if is_large && self.tracks_congestion => {
+                    result = Err(RefusalError::NoLargeCascade);
+                }
                 Err(RefusalError::NoActiveCascade) => {
                     let refresh = self.wait_for_refresh(OUTDATED_REFRESH_INTERVAL);
                     join(refresh, self.search_newer_directory()).await;

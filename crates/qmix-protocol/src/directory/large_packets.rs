@@ -87,13 +87,16 @@ impl Directory {
         self.cascades.iter().filter(|cascade| !cascade.has_large_packets())
     }
 
-    /// Iterates over the active cascades that take a long tip as one packet.
-    pub fn iter_active_large_cascades(&self) -> impl Iterator<Item = &Cascade> + Clone {
-        (self.cascades.iter())
-            .filter(|cascade| cascade.has_large_packets() && cascade.state == CascadeState::Active)
+    /// Iterates over the cascades that may take a long tip as one packet. A draining one does until its
+    /// entry group closes it, and must not be left to the sources that lack this version.
+    pub fn iter_usable_large_cascades(&self) -> impl Iterator<Item = &Cascade> + Clone {
+        self.cascades.iter().filter(|cascade| {
+            cascade.has_large_packets()
+                && matches!(cascade.state, CascadeState::Active | CascadeState::Draining)
+        })
     }
 
     pub fn takes_large_packets(&self) -> bool {
-        self.iter_active_large_cascades().next().is_some()
+        self.iter_usable_large_cascades().next().is_some()
     }
 }

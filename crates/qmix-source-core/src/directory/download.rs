@@ -139,12 +139,16 @@ async fn download_chunks(
 }
 
 /// Returns the leading chunks of `entries` that the stored prefix has, and their number. If one of
-/// them differs, it returns none and deletes the prefix, so a mirror gets one guess at its content.
+/// them differs, it returns none and deletes the prefix. Otherwise it deletes the part that they do not
+/// cover. So a mirror gets one guess at the content, however many downloads it causes.
 fn match_prefix(mirror: &impl MirrorAccess, entries: &[ChunkEntry]) -> (Vec<u8>, usize) {
     let (prefix, mut length) = (mirror.read_prefix(), 0);
     for (index, entry) in entries.iter().enumerate() {
         match prefix.get(length..length + usize::from(entry.length)) {
-            None => return (prefix[..length].into(), index),
+            None => {
+                mirror.store_prefix(&prefix[..round_prefix_length(length)]);
+                return (prefix[..length].into(), index);
+            }
             Some(chunk) if ChunkEntry::new(chunk) == *entry => length += chunk.len(),
             Some(_) => break,
         }

@@ -22,7 +22,7 @@ impl<E: Clone> SchedulerCore<E> {
     /// and with the time between two of this page's standard packets.
     fn compute_large_interval(&self) -> Option<Duration> {
         let directory = self.source.get_directory();
-        let intervals = directory.iter_active_large_cascades().map(|cascade| {
+        let intervals = directory.iter_usable_large_cascades().map(|cascade| {
             let parameters = &cascade.parameters;
             match self.source.has_proxy {
                 true => parameters.proxy_page_interval_ms,
@@ -78,7 +78,7 @@ impl<E: Clone> SchedulerCore<E> {
     /// Sends the queued tip at `tip_index`, or else cover.
     fn send_large_packet(&mut self, now: Time, tip_index: Option<usize>) {
         let directory = self.source.get_directory();
-        let Some(cascade) = directory.iter_active_large_cascades().choose(&mut self.rng) else {
+        let Some(cascade) = directory.iter_usable_large_cascades().choose(&mut self.rng) else {
             return self.queues.takes_large_packets = false;
         };
         let content = match tip_index.and_then(|index| self.queues.queued.remove(index)) {

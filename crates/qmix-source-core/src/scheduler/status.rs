@@ -70,7 +70,7 @@ pub struct SchedulerStatus {
     pub tip_interval_seconds: Option<f64>,
     /// The mean time between two large cover packets. `None` without those.
     pub large_interval_seconds: Option<f64>,
-    /// The network has an active cascade of large packets.
+    /// The network has an active or draining cascade of large packets.
     pub takes_large_packets: bool,
     /// The interval is longer than configured, because of an overload.
     pub is_slowed: bool,

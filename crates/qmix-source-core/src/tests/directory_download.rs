@@ -202,6 +202,29 @@ fn mirror_gets_one_guess_at_the_content_of_an_interrupted_download() {
     assert_ne!(guessed.0, second.0);
 }
 
+/// The marks have the same length and first chunk, so a first guess is right for both.
+#[test]
+fn mirror_gets_no_second_guess_after_a_right_one() {
+    let first_chunk = vec![1; 40_000];
+    let marks = [2, 3].map(|byte| Bytes::from([&first_chunk[..], &[byte; 25_536]].concat()));
+    let build_index = |chunks: &[&[u8]]| {
+        let mut entries = Vec::from_iter(chunks.iter().map(|chunk| ChunkEntry::new(chunk)));
+        entries.push(ChunkEntry::new(&[0; 60_000]));
+        ChunkIndex { network: Default::default(), version: 1, entries }.encode()
+    };
+    let indexes = [build_index(&[&first_chunk]), build_index(&[&first_chunk, &marks[0][40_000..]])];
+    let list_requests = |mark: &Bytes| {
+        let mut mirror = MockMirror::new(&Bytes::new(), mark.clone(), usize::MAX);
+        mirror.files.0.remove(&MirrorFile::Whole);
+        for index in &indexes {
+            mirror.files.0.insert(MirrorFile::Index, index.clone());
+            mirror.run_download(&[]).unwrap_err();
+        }
+        (lock_value(&mirror.requests).clone(), mirror.read_prefix())
+    };
+    assert!(list_requests(&marks[0]) == list_requests(&marks[1]));
+}
+
 #[test]
 fn point_of_an_interruption_shows_only_in_steps_of_32_kib() {
     let file = build_file(1, 4000, 0, 0);

@@ -163,6 +163,37 @@ fn overload_of_large_packets_needs_longer_stamps_and_does_not_slow_the_page() {
     assert_eq!(list_large_post_times(&page), [challenge_time + 100 + 6000]);
 }
 
+/// The page has the version that drains the only cascade of large packets, whose entry group may not.
+fn open_page_after_drain(behavior: Behavior) -> Page {
+    let mut driver = add_large_cascade(Driver::new(0, &[]), 1000);
+    update_directory(&mut driver, |item| item.cascades[1].state = CascadeState::Draining);
+    get_large_group(&mut driver).default_behavior = behavior;
+    Page::open_with(driver, CoverMode::Directory)
+}
+
+/// Otherwise all its packets, or all its tips, would be from those to whom the mirror denies the version.
+#[test]
+fn last_large_cascade_gets_cover_and_tips_until_its_entry_group_closes_it() {
+    let mut page = open_page_after_drain(Behavior::Honest);
+    page.add_tip(5000);
+    page.run_for(100_000);
+    let tip = page.core.get_status(page.driver.now).tips.remove(0);
+    assert_eq!((tip.state, tip.is_large), (TipState::Saved, true));
+    let packet_count = get_large_group(&mut page.driver).included.len();
+    assert!((70..=130).contains(&packet_count), "{packet_count}");
+}
+
+#[test]
+fn tip_leaves_in_parts_once_the_last_large_cascade_is_closed() {
+    let mut page = open_page_after_drain(Behavior::Inactive);
+    page.add_tip(5000);
+    page.run_for(60_000);
+    let status = page.core.get_status(page.driver.now);
+    assert_eq!((&status.tips[0].state, status.tips[0].progress), (&TipState::Saved, (2, 3)));
+    assert!(list_large_post_times(&page).is_empty() && status.refusal.is_none());
+    assert_eq!(page.driver.list_times(|step| *step == Step::Fetch), [0; 0]);
+}
+
 /// Returns a driver whose command has stored a large packet, and has ended before its post.
 fn store_large_packet(driver: CommandDriver) -> (CommandDriver, Submission) {
     let mut driver = add_large_cascade(driver, 90_000);
