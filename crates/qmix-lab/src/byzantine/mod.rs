@@ -14,6 +14,7 @@ mod false_timeout;
 mod flood;
 pub(crate) mod forgery;
 mod junk;
+mod omit_heartbeats;
 mod replay;
 mod silent;
 mod slow_leader;

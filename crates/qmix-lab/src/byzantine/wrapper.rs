@@ -12,7 +12,7 @@ use qmix_protocol::{Action, Input, Time};
 use super::adversary::{Adversary, Attack};
 use super::{
     Controller, break_joins, censor, equivocate, false_measurements, false_timeout, flood, lock,
-    replay, silent, slow_leader, stall, tamper, withhold,
+    omit_heartbeats, replay, silent, slow_leader, stall, tamper, withhold,
 };
 use crate::scenario::FaultKind;
 
@@ -55,6 +55,7 @@ fn build_attack(kind: FaultKind, controller: &Arc<Controller>) -> Option<Box<dyn
         FaultKind::Stall => Box::new(stall::Stall::default()),
         FaultKind::Replay => Box::<replay::Replay>::default(),
         FaultKind::Flood => Box::<flood::Flood>::default(),
+        FaultKind::OmitHeartbeats => Box::new(omit_heartbeats::OmitHeartbeats),
         _ => return None,
     })
 }

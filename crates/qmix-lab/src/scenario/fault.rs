@@ -87,6 +87,7 @@ pub enum FaultKind {
     Replay,
     Flood,
     CorruptMailbox,
+    OmitHeartbeats,
 }
 
 impl FaultKind {
