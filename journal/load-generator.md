@@ -26,6 +26,10 @@ pages' packets were not.
 | The sources' threads have a lower priority | A late newsroom looks like a late network. A late source causes skipping. |
 | Each phase counts offered, saved, refused and skipped packets, with the cover | Skipped pages were in no figure. A skipped tip still counts as not saved. |
 | Off by default: a phase's `search_timeout_seconds` | A refused source searches for about 20 s. The setting ends only searches that have posted nothing, and the report names it. It understates the gateways' load, and refuses tips that would have been saved late. |
+| Rejected: cheaper TLS | In a local overload, curve operations were about a fifth of the clients' time, and no other function had over 4%. Skipping the handshake's signature would save under a tenth, and put a bypass into the product's verifier. |
+
+On one machine, 275 packets/s met a limit of about 195. Without the setting, 96% of the tips were saved and the slowest took 25.0 s; with 3 s,
+77% and 8.1 s (one run, consecutive phases). So the times of such a phase do not predict those of real sources.
 
 ## From a quarter to the full size
 
@@ -34,4 +38,6 @@ pages' packets were not.
 | Start | With 1,008 relays and 4,000 newsrooms, a relay machine starts its relays after 2 s, and a client machine needs 13 s of processor time and 230 MB. |
 | The busiest source | It sends 1.15% of the tips from one machine, since the censor aims at an address. That machine has 1.4 times the others' tips among 36, and 2.8 times among 157. It was the first to starve, and needs more cores. |
 | Newsrooms' sockets | 25 newsrooms of 48 cascades take at most 8,400, and 91 of 12 took at most 7,644. |
+| Coordinators | By reading, each of their entry members exchanges reports with 336 members instead of 84, about 500 per second. No rehearsal shows that. |
+| `merge` | The quarter takes 17 s and 0.95 GB on four cores. Five million generated tips of 1,000 machines took 49 s on a busy machine. |
 | Traces | A fixed budget for the run would have followed every third batch, and left waits behind the others unexplained. A relay now gets at least 1 MiB. |

@@ -184,7 +184,8 @@ fn tip_left_out_of_its_next_batch_fails() {
 #[test]
 fn tip_left_out_of_a_closed_epoch_fails() {
     let history = HISTORY.replace("\"number\":5,\"epoch\":0", "\"number\":5,\"epoch\":1");
-    assert_violation(&history, ViolationKind::LateInclusion);
+    let report = assert_violation(&history, ViolationKind::LateInclusion);
+    assert_eq!(report.epoch_change_seconds, [(0, vec![7.0])].into());
 }
 
 #[test]

@@ -92,6 +92,12 @@ impl Batches {
         report.batch_count = batches.len() as u64;
         report.min_batch_size = batches.clone().map(|batch| batch.packet_count).min().unwrap_or(0);
         report.epoch_count = batches.map(|batch| batch.epoch).collect::<BTreeSet<_>>().len() as u64;
+        let entry_batches = Vec::from_iter(self.0.values().filter(|batch| batch.group == 0));
+        for pair in entry_batches.windows(2) {
+            if pair[0].cascade == pair[1].cascade && pair[0].epoch != pair[1].epoch {
+                report.epoch_change_seconds.entry(pair[1].cascade).or_default().push(pair[1].time);
+            }
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crate::report::{MachineRow, Measurements, Percentiles, ResourceRow, ResourceTrend};
+use crate::report::{MachineRow, Measurements, ResourceRow, ResourceTrend, compute_median};
 
 const WINDOW_SECONDS: u32 = 10;
 const MAX_USE_PERCENT: f32 = 90.0;
@@ -106,8 +106,7 @@ pub fn compute_trend(timeline: &[ResourceRow], duration_seconds: f64) -> Resourc
     let compute_medians = |field: fn(&ResourceRow) -> u64| {
         std::array::from_fn(|third| {
             let rows = timeline.iter().filter(|row| get_third(row) == third);
-            Percentiles::compute(&mut rows.map(|row| field(row) as f32).collect::<Vec<_>>()).p50
-                as u64
+            compute_median(rows.map(|row| field(row) as f32)) as u64
         })
     };
     ResourceTrend {

@@ -42,6 +42,8 @@ pub struct Report {
     pub outage_tip_count: u64,
     pub batch_count: u64,
     pub epoch_count: u64,
+    /// By cascade, when the first entry batch of each new epoch was certified, or 0 before the load.
+    pub epoch_change_seconds: BTreeMap<u32, Vec<f64>>,
     pub min_batch_size: u32,
     /// Over the entry batches that hold a saved tip.
     pub median_tips_per_batch: u64,
@@ -358,6 +360,11 @@ impl Percentiles {
         };
         Self { p50: select(50), p90: select(90), p99: select(99), max: select(100) }
     }
+}
+
+/// Returns the `p50` of [`Percentiles::compute`].
+pub fn compute_median(values: impl IntoIterator<Item = f32>) -> f64 {
+    Percentiles::compute(&mut Vec::from_iter(values)).p50
 }
 
 /// `delivered` counts the arrivals in this second. The other fields describe the tips that were

@@ -52,6 +52,9 @@ pub struct PhaseTips {
 impl fmt::Display for PhaseTips {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { offered, saved_percent, lost, late, exempt, .. } = self;
+        if *offered == 0 {
+            return write!(formatter, "0 | | | | | | | | no tips");
+        }
         let Percentiles { p50, p99, max, .. } = self.end_to_end_seconds;
         let mut cascades = Vec::from_iter(&self.late_by_cascade);
         cascades.sort_by_key(|(_, count)| Reverse(**count));

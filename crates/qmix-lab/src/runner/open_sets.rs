@@ -8,7 +8,7 @@ use qmix_relay::MemberHandle;
 use serde::{Deserialize, Serialize};
 
 use super::record::Record;
-use crate::report::{LoadRates, LoadRow, OpenSetRow, Percentiles};
+use crate::report::{LoadRates, LoadRow, OpenSetRow, compute_median};
 
 const LOAD_INTERVAL_SECONDS: u32 = 5;
 
@@ -60,9 +60,9 @@ pub(super) fn list_open_sets<'a>(records: impl Iterator<Item = &'a Record>) -> V
             times.push(*time_ms as f32 / 1e3);
         }
     }
-    let build_row = |(set, mut times): (&OpenSet, Vec<f32>)| OpenSetRow {
+    let build_row = |(set, times): (&OpenSet, Vec<f32>)| OpenSetRow {
         seconds: times.iter().copied().fold(f32::INFINITY, f32::min),
-        median_seconds: Percentiles::compute(&mut times).p50 as f32,
+        median_seconds: compute_median(times.iter().copied()) as f32,
         member_count: times.len(),
         sequence: set.sequence,
         open: set.iter_open().map(|id| id.0).collect(),
@@ -91,14 +91,13 @@ pub(super) fn build_load_timeline<'a>(records: impl Iterator<Item = &'a Record>)
         }
     }
     let compute_medians = |(cascade, samples): (u32, Vec<LoadRates>)| {
-        let compute_median = |field: fn(&LoadRates) -> u32| {
-            let mut values = Vec::from_iter(samples.iter().map(|rates| field(rates) as f32));
-            Percentiles::compute(&mut values).p50 as u32
+        let compute_rate = |field: fn(&LoadRates) -> u32| {
+            compute_median(samples.iter().map(|rates| field(rates) as f32)) as u32
         };
         let rates = LoadRates {
-            accepted: compute_median(|rates| rates.accepted),
-            refused: compute_median(|rates| rates.refused),
-            admitted: compute_median(|rates| rates.admitted),
+            accepted: compute_rate(|rates| rates.accepted),
+            refused: compute_rate(|rates| rates.refused),
+            admitted: compute_rate(|rates| rates.admitted),
         };
         (cascade, rates)
     };

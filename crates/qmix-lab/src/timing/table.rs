@@ -13,7 +13,7 @@ use super::machines::{MachineShare, measure_machines, summarize_machines};
 use super::path::{CausalGraph, Segment};
 use super::trace::{Breakdown, Category, Milestone};
 use crate::checker::resources::list_overloads;
-use crate::report::{DelayModel, Measurements, Percentiles, Report};
+use crate::report::{DelayModel, Measurements, Percentiles, Report, compute_median};
 use crate::runner::record::{MachineHistory, Record};
 use crate::scenario::Scenario;
 
@@ -107,10 +107,6 @@ fn sum_segments<'a>(segments: impl IntoIterator<Item = &'a Segment>) -> Breakdow
     total
 }
 
-fn compute_median(mut values: Vec<f32>) -> f64 {
-    Percentiles::compute(&mut values).p50
-}
-
 fn get_group_name(scenario: &Scenario, group: u8) -> String {
     match (group, scenario.topology.groups_per_cascade) {
         (0, _) => "entry".into(),
@@ -169,7 +165,7 @@ fn follow_paths(
 
 fn compute_limit(paths: Option<&Vec<BatchPath>>) -> Option<f64> {
     let get_delay = |path: &BatchPath| sum_segments(&path.segments)[Category::LinkDelay] as f32;
-    Some(compute_median(paths?.iter().map(get_delay).collect()))
+    Some(compute_median(paths?.iter().map(get_delay)))
 }
 
 /// `paths` must be in descending order of their length.
@@ -261,7 +257,7 @@ impl TimeTable {
             tip_phases: Vec::new(),
             batch_phases,
             mean_link_delay_seconds: graph.compute_mean_link_delay(),
-            median_batch_interval_seconds: compute_median(intervals.collect()),
+            median_batch_interval_seconds: compute_median(intervals),
             has_client_delay: !is_delay_emulated,
             relay_machine_count: machines.len(),
             machine_shares: summarize_machines(scenario, &machines),
@@ -285,7 +281,7 @@ impl TimeTable {
             fault.members.iter().for_each(|relay| _ = members.remove(relay));
         }
         let totals = members.values().map(|seconds| seconds.compute_total() as f32);
-        let median_member_seconds = compute_median(totals.collect());
+        let median_member_seconds = compute_median(totals);
         let find_slowest_member = |cascade: Option<u32>| {
             let (&relay, &seconds) = (members.iter())
                 .filter(|(relay, _)| cascade.is_none_or(|cascade| relay.cascade == cascade))

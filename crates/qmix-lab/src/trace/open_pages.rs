@@ -16,6 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::Exp1;
 use rayon::prelude::*;
 use serde::Serialize;
+use strum::VariantArray;
 
 use crate::report::write_json;
 
@@ -61,7 +62,7 @@ pub struct Arguments {
     report: Option<PathBuf>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, VariantArray)]
 enum Case {
     HonestGateways,
     /// Byzantine members answer no health check.
@@ -141,23 +142,12 @@ impl Schedule {
 
 /// Prints the table, and returns whether the defaults meet the goal and the controls miss it.
 pub fn run_command(arguments: Arguments) -> Result<bool> {
-    use Case::*;
     let Arguments { page_interval_ms, proxy_page_interval_ms, .. } = arguments;
     let parameters =
         Parameters { page_interval_ms, proxy_page_interval_ms, ..Parameters::default() };
     parameters.validate().map_err(anyhow::Error::msg)?;
-    let cases = [
-        HonestGateways,
-        SilentGateways,
-        CensoringGateways,
-        ControlWithoutGap,
-        ControlWithRareSlots,
-        ProxyWithHonestGateways,
-        ProxyWithSilentGateways,
-        ProxyWithCensoringGateways,
-        ControlWithShortBatches,
-    ];
-    let rows = cases.map(|case| Model::new(case, &parameters).estimate_row(&arguments));
+    let estimate_row = |&case| Model::new(case, &parameters).estimate_row(&arguments);
+    let rows = Vec::from_iter(Case::VARIANTS.iter().map(estimate_row));
     println!(
         "| Case | Mean candidates | 5th percentile | Best guess is right |\n|---|---|---|---|"
     );
@@ -171,7 +161,7 @@ pub fn run_command(arguments: Arguments) -> Result<bool> {
     let passed = rows.iter().all(|row| (row.mean_candidate_count < goal) == row.case.is_control());
     println!("{}", if passed { "PASSED" } else { "FAILED" });
     if let Some(path) = &arguments.report {
-        write_json(path, &Report { passed, rows: rows.into() })?;
+        write_json(path, &Report { passed, rows })?;
     }
     Ok(passed)
 }
