@@ -64,3 +64,11 @@ It now starts at 250 packets per batch, whatever the stated rate. In the timed s
 
 **Shedding stops a queue from growing, and exposes fewer tips, but does not make a starved cascade fast.** The cover remains, and a batch below 2,000 packets has one slice, which probably explains the first row.
 Shedding every source would let whoever delays links leave one alone in a batch.
+
+## Past the limit
+
+In the rehearsal's last phases, gateways reported 4,000 to 7,000 refusals a second for each cascade. An entry group then took 9 to 12 s even for a batch of 350 packets, against about 5 s before.
+So refusals had displaced the mixing, and the controller's limit swung between 0 and the full rate. **This is not fixed.**
+
+A refused source makes 22 connections before it posts with a stamp. Checking one cascade instead of two from the second retry on left 16. But a source then took 12.9 s to find a third cascade after its opening, which
+`source_waits_for_a_reserve_cascade_before_it_turns_to_stamps` forbids, so I dropped that. A source needs a signal with which a gateway can lengthen its delays.
