@@ -26,3 +26,5 @@ right order, but gave every reply an age of 0, as all released sources would. So
 Until an authority of 0.4 publishes, two returns under 0.3 are misordered even with correct clocks
 (`known_issue_replies_that_returned_twice_under_an_authority_of_0_3_keep_their_order`). No source can repair that: the directory and
 the files equal those of one move with a fast clock, for which the first test above requires the other order.
+
+Release 0.5 deleted that test: its upgrade from 0.3 includes the authority, which publishes before the sources upgrade.

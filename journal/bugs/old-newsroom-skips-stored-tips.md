@@ -18,5 +18,10 @@ as a gap, and the inbox's own acknowledgement as that of a thief.
 
 **Open:** Once the relays have deleted an acknowledged batch, no copy of its tips exists. An inbox that another release
 has converted no longer shows that it was one of 0.1. The source cannot avoid seal version 2: its outbox hides the
-recipient, and version 1 needs the recipient's key in the epoch of the post. The test is
-`known_issue_newsroom_of_0_1_skips_a_tip_from_an_outbox`.
+recipient, and version 1 needs the recipient's key in the epoch of the post.
+
+**Second fix, in 0.5:** An exit relay refuses an acknowledgement that comes over HTTP/1.1 for a key with seal version 1. Only 0.1
+sends those: every later release uses HTTP/2, whatever its key. So the relays keep the skipped tips as for an absent newsroom,
+until the rescan. Refusing such keys at the sources was rejected, since it would stop the tips for every mailbox that 0.1
+created, and sources of 0.4 would not follow. The requests that read a bucket name no key, so 0.1 still sees no error.
+The test is `key_with_seal_version_1_acknowledges_only_over_http_2`.

@@ -14,3 +14,5 @@ cascade can go on standby until they have upgraded.
 
 **Independent check.** A model tester ran the command on a machine that reached no relay, and it passed. `publish`, which needs
 their answers, now repeats the check (`ended_cascade_is_not_published_to_relays_of_0_3_that_did_not_answer_its_removal`).
+
+Release 0.5 deleted this code and its tests, since it no longer runs beside programs of 0.1 to 0.3.

@@ -7,3 +7,5 @@
   discarded their status.
 - **Fix:** That answer counts as the retention of 0.2, the newest 2,016 files. A cheater could already claim any epoch.
 - **Test:** `reader_downloads_from_members_of_release_0_2`.
+
+Release 0.5 deleted this code and its tests, since it no longer runs beside programs of 0.1 to 0.3.

@@ -59,7 +59,7 @@ def test_directory(seeds: list[int]) -> None:
     pinned = Authorities(bytes([1] * 32), frozenset(key.public_bytes_raw() for key in keys), 2)
     data = bytearray((REPOSITORY / "vectors/directory-v3.bin").read_bytes())
     mailbox = decode_directory(bytes(data), pinned).mailboxes["Tägliche Post 0"]
-    assert (mailbox.sealing_key, mailbox.seal_version) == (bytes([50] * 32), 2)
+    assert mailbox.sealing_key == bytes([50] * 32)
     # The last byte before the list of two directory signatures belongs to an endorsement.
     data[-(4 + 2 * 96) - 1] ^= 1
     with pytest.raises(ValueError, match="change of authority keys has 1 valid"):

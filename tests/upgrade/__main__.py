@@ -6,7 +6,6 @@ import tempfile
 from pathlib import Path
 
 from .clients import EXIT_PENDING, EXIT_REFUSED
-from .mixed_releases import check_mixed_releases
 from .network import PROGRAM, SHORT_PARAMETERS, Shape, run_network
 from .procedure import run_procedure, upgrade_in_place, upgrade_to_reserves, upgrade_without_outage
 
@@ -19,7 +18,6 @@ def main() -> None:
     modes = parser.add_mutually_exclusive_group()
     modes.add_argument("--two-cascades", action="store_true", help="start with two old cascades")
     modes.add_argument("--in-place", action="store_true", help="upgrade the only, active cascade")
-    modes.add_argument("--mixed", action="store_true", help="check 0.2 together with this build")
     modes.add_argument("--reserves", action="store_true", help="then add reserve cascades")
     arguments = parser.parse_args()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
@@ -29,10 +27,6 @@ def main() -> None:
         tempfile.TemporaryDirectory() as root,
         run_network(Path(root), shape, old_program, 2 if arguments.two_cascades else 1) as network,
     ):
-        if arguments.mixed:
-            check_mixed_releases(network, program)
-            print("passed: each refusal named its cause, and each stored tip arrived once")
-            return
         procedure = upgrade_in_place if arguments.in_place else upgrade_without_outage
         if arguments.reserves:
             procedure = upgrade_to_reserves

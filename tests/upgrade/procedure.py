@@ -120,9 +120,8 @@ def upgrade_in_place(clients: Clients, program: Path) -> None:
         network.restart_relay(0, name, program)
     network.authority_program = program
     network.wait_until_up(0)
-    # A newsroom of 0.1 cannot read the tips of later sources, and one of 0.2 can.
-    is_release_0_1 = " 0.1." in network.get_output(clients.programs["late"], "--version")
-    clients.programs.update(dict.fromkeys(MAILBOXES if is_release_0_1 else ["early"], program))
+    # The other newsrooms keep the old program until the end, which must lose them no tip.
+    clients.programs["early"] = program
     publish_bandwidths(network, 0, program)
     clients.upgrade_parties(clients.sources, program)
     clients.is_outage = False
@@ -141,7 +140,9 @@ def run_procedure(
         procedure(clients, program)
         clients.wait_for_runs()
     for mailbox in MAILBOXES:
-        clients.check_delivery(mailbox)
+        # A newsroom of 0.1 skips the tips of later sources, and gets them after its upgrade.
+        if " 0.1." not in network.get_output(clients.programs[mailbox], "--version"):
+            clients.check_delivery(mailbox)
         clients.programs[mailbox] = program
         clients.check_delivery(mailbox)
     return Counter(clients.send_exit_codes)

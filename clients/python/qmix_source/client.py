@@ -160,11 +160,7 @@ def choose_offer(directory: Directory, accepts_proof: bool) -> Offer:
 
 
 def build_packet(offer: Offer, mailbox: Mailbox, tip_id: bytes, tip: bytes) -> bytes:
-    cascade = offer.cascade
-    if mailbox.seal_version >= 2:
-        info = b"qmix v2 tip" + cascade.network
-    else:
-        info = b"qmix v1 tip" + cascade.network + struct.pack("<IQ", cascade.id, offer.epoch)
+    info = b"qmix v2 tip" + offer.cascade.network
     selector = draw_selector(mailbox.bucket, offer.bucket_count)
     return wrap_sealed_tip(offer, selector, seal_tip(info, mailbox.sealing_key, tip_id, tip))
 

@@ -68,7 +68,6 @@ class Mailbox:
     sealing_key: bytes
     added_version: int
     state: int
-    seal_version: int = 1
     is_closed_by_replacement: bool = False
 
     @property
@@ -145,8 +144,7 @@ def decode_directory(data: bytes, pinned: Authorities) -> Directory:
         reader.read_list(lambda: skip_named_parameters(reader))
         seal_versions = zip(entries, reader.read_bytes(reader.read_integer(4)), strict=True)
         entries = [
-            replace(entry, seal_version=byte & 0x7F, is_closed_by_replacement=byte >= 0x80)
-            for entry, byte in seal_versions
+            replace(entry, is_closed_by_replacement=byte >= 0x80) for entry, byte in seal_versions
         ]
         reader.read_list(lambda: skip_removed_cascade(reader))
         sets = reader.read_list(lambda: read_authority_set(reader, network))

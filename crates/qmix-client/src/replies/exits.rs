@@ -73,16 +73,8 @@ impl<'a> ExitClient<'a> {
     /// Returns the member's status and its expiry epoch.
     async fn request_status(&self, relay: &RelayDescriptor) -> Option<(ReplyStatus, Epoch)> {
         let connection = &mut Connection::open(relay, self.proxy).await.ok()?;
-        let status: ReplyStatus = self.post(connection, "reply-status", ()).await.ok()?;
-        let expiry_epoch = match self.post(connection, "reply-expiry", ()).await {
-            // During an upgrade, members of release 0.2 still carry replies. They keep a fixed count.
-            Err(ConnectionError::Status { status: 404, .. }) => status
-                .head
-                .as_ref()
-                .map_or(Epoch(0), |head| head.statement.get_count_limited_epoch()),
-            result => result.ok()?,
-        };
-        Some((status, expiry_epoch))
+        let status = self.post(connection, "reply-status", ()).await.ok()?;
+        Some((status, self.post(connection, "reply-expiry", ()).await.ok()?))
     }
 
     async fn request_files(

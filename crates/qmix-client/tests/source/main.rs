@@ -6,7 +6,6 @@ mod floods;
 mod gateways;
 mod mirror;
 mod mock;
-mod old_keys;
 mod outbox;
 mod outbox_recovery;
 mod proxy;

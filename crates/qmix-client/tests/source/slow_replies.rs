@@ -1,4 +1,4 @@
-//! Reply downloads from servers that are slow or run an earlier release.
+//! Reply downloads from slow servers.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -44,15 +44,6 @@ fn create_reader_with(
         network.lock_state().reply_files.push(Arc::new(file));
     }
     ReplyReader::new(config, directory.into())
-}
-
-#[tokio::test]
-async fn reader_downloads_from_members_of_release_0_2() {
-    let network = MockNetwork::start(&[]).await;
-    network.lock_state().is_reply_expiry_unknown = true;
-    let mut reader = create_reader(&network, 2);
-    reader.download_files().await.unwrap();
-    assert_eq!(reader.logs[&CascadeId(0)].iter_files(..).count(), 2);
 }
 
 #[tokio::test]

@@ -9,15 +9,6 @@ use crate::reply_files::{create_reader, start_reader_of_cascade};
 /// Activates the cascades with `active_indexes` in turn. Each cascade has replies with `times` of the
 /// newsroom's clock. Returns those times in the order in which a source reads the replies.
 async fn read_reply_times(active_indexes: &[usize], times: [&[u32]; 3]) -> Vec<u64> {
-    read_reply_times_with(active_indexes, times, |_| {}).await
-}
-
-/// Like [`read_reply_times`], and applies `change` to the last version.
-async fn read_reply_times_with(
-    active_indexes: &[usize],
-    times: [&[u32]; 3],
-    change: fn(&mut Directory),
-) -> Vec<u64> {
     let seed = ReplySeed::derive("seed", CONTEXT.network);
     let ids = [CASCADE, CASCADE.next(), CASCADE.next().next()];
     let (group, _) = start_reader_of_cascade(&seed, &[], CASCADE).await;
@@ -34,7 +25,6 @@ async fn read_reply_times_with(
         assert!(!file.has_unknown_values());
         directory = file.get_unverified().clone();
     }
-    change(&mut directory);
     let mut reader = create_reader(directory.into());
     for (id, times) in ids.into_iter().zip(times).filter(|(_, times)| !times.is_empty()) {
         let (_group, mut other_reader) = start_reader_of_cascade(&seed, times, id).await;
@@ -65,13 +55,4 @@ async fn replies_keep_their_order_when_they_return_twice() {
 async fn known_issue_replies_that_return_to_a_cascade_keep_their_order_despite_a_wrong_clock() {
     let times = read_reply_times(&[0, 1, 0], [&[9, 3], &[2], &[]]).await;
     assert!(times == [9, 2, 3], "the replies are out of order");
-}
-
-/// That directory equals one in which replies have moved once.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the replies are out of order")]
-async fn known_issue_replies_that_returned_twice_under_an_authority_of_0_3_keep_their_order() {
-    let drop_value = |directory: &mut Directory| directory.resumed_reply_cascade = None;
-    let times = read_reply_times_with(&[0, 1, 0, 1], [&[1, 3], &[2, 4], &[]], drop_value).await;
-    assert!(times == [1, 2, 3, 4], "the replies are out of order");
 }

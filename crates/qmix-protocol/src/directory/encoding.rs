@@ -1,7 +1,7 @@
 //! The signed part of a directory file. See `docs/protocol.md`.
 //!
 //! Formats 1 and 2 lack the extension. They are read, but no longer written. Format 4 appends the
-//! ended cascades, and is written only if there are any, since release 0.3 cannot read it.
+//! ended cascades, and is written only if there are any, as release 0.4 requires.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -19,8 +19,7 @@ use crate::encoding::encode;
 use crate::ids::CascadeId;
 
 pub(super) const FORMAT_VERSION: u8 = 4;
-/// The bit of a seal version that holds `is_closed_by_replacement`. Release 0.2 reads it as a higher
-/// seal version of a closed key, which has no effect.
+/// The bit of a seal version that holds `is_closed_by_replacement`.
 const REPLACEMENT_FLAG: u8 = 0x80;
 const BRIDGE_NAME_PREFIX: &str = "bridge.";
 const RESUMED_REPLIES_NAME: &str = "resumed_replies";
@@ -197,7 +196,7 @@ fn collect_implied_values() -> BTreeMap<String, u32> {
     collect_named_values(&Parameters { layer_order: 1, ..Parameters::default() })
 }
 
-/// The name under which a `layer_order` above 2 is stored. Releases 0.3 and 0.4 refuse a directory
+/// The name under which a `layer_order` above 2 is stored. Release 0.4 refuses a directory
 /// with such a `layer_order`, although only the members of that cascade need it.
 const LATER_LAYER_ORDER_NAME: &str = "later_layer_order";
 

@@ -1,6 +1,6 @@
 //! The latest acknowledgement of each mailbox.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use qmix_protocol::BatchNumber;
 use qmix_protocol::directory::Directory;
@@ -11,6 +11,8 @@ use super::BucketStore;
 pub struct AcknowledgementTable {
     /// Has a key for each mailbox of the directory. The number is the position in the sequence.
     latest: HashMap<[u8; 32], Option<(Acknowledgement, u64)>>,
+    /// The acknowledgement keys of the mailboxes that announce only seal version 1.
+    v1_keys: HashSet<[u8; 32]>,
     position: SyncPosition,
     pub directory_version: u64,
 }
@@ -19,7 +21,12 @@ impl AcknowledgementTable {
     /// `stored` must be verified.
     pub fn new(directory: &Directory, stored: Vec<Acknowledgement>) -> Self {
         let position = SyncPosition { incarnation: rand::random(), sequence: 0 };
-        let mut table = Self { latest: HashMap::new(), position, directory_version: 0 };
+        let mut table = Self {
+            latest: HashMap::new(),
+            v1_keys: HashSet::new(),
+            position,
+            directory_version: 0,
+        };
         table.apply_directory(directory);
         stored.into_iter().for_each(|acknowledgement| table.insert(acknowledgement));
         table
@@ -30,6 +37,12 @@ impl AcknowledgementTable {
         for mailbox in &directory.mailboxes {
             self.latest.entry(mailbox.acknowledgement_key).or_default();
         }
+        let v1_mailboxes = directory.mailboxes.iter().filter(|mailbox| mailbox.seal_version == 1);
+        self.v1_keys = v1_mailboxes.map(|mailbox| mailbox.acknowledgement_key).collect();
+    }
+
+    pub fn includes_v1_key(&self, acknowledgements: &[Acknowledgement]) -> bool {
+        acknowledgements.iter().any(|item| self.v1_keys.contains(&item.key))
     }
 
     pub fn get_latest(&self, key: &[u8; 32]) -> Option<Acknowledgement> {

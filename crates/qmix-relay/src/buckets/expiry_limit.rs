@@ -45,8 +45,7 @@ impl BucketStore {
         }
     }
 
-    /// Returns whether the peers have had the chance to correct the time of newly retained data. Peers
-    /// of an earlier build never do.
+    /// Returns whether the peers have had the chance to correct the time of newly retained data.
     pub(super) fn is_clock_checked(&self) -> bool {
         let state = self.lock_state();
         self.limits.retention.is_zero() || state.expiry_limit.is_some() || state.has_queried_clocks

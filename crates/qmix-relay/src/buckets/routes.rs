@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use axum::body::{Body, Bytes};
 use axum::extract::{ConnectInfo, DefaultBodyLimit, Path, State};
-use axum::http::StatusCode;
+use axum::http::{StatusCode, Version};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Extension, Router};
@@ -42,6 +42,7 @@ async fn route_request(
     State(find_store): State<Arc<StoreFinder>>,
     Path((cascade, operation)): Path<(CascadeId, String)>,
     client: Option<Extension<ConnectInfo<SocketAddr>>>,
+    http_version: Version,
     body: Bytes,
 ) -> Result<Response, RouteError> {
     let store = find_store(cascade).ok_or_else(|| {
@@ -50,6 +51,15 @@ async fn route_request(
     if operation == "feed" {
         let frames = store.open_feed(decode_request(&body)?);
         return Ok(Body::from_stream(frames.map(Ok::<_, Infallible>)).into_response());
+    }
+    // Release 0.1 acknowledges the entries of seal version 2 that it skips. Later releases use HTTP/2.
+    if operation == "acknowledge" && http_version < Version::HTTP_2 {
+        let acknowledgements: Vec<Acknowledgement> = decode_request(&body)?;
+        if store.lock_acknowledgements().includes_v1_key(&acknowledgements) {
+            let message =
+                "upgrade your program: a key with seal_version 1 must acknowledge over HTTP/2";
+            return Err((StatusCode::BAD_REQUEST, message.into()));
+        }
     }
     let _query_slot = match client.filter(|_| matches!(&*operation, "reply-query" | "reply-lookup"))
     {

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use qmix_client::connection::ConnectionError;
 use qmix_protocol::certificate::{BatchCertificate, BatchStatement};
 use qmix_protocol::mailbox::{SyncPosition, SyncReply, SyncRequest};
 use qmix_protocol::{BatchNumber, MemberIndex};
@@ -87,11 +86,7 @@ impl BucketStore {
         loop {
             let request = self.group.post(peer, "last-certificates", &first_version);
             let certificates: Vec<BatchCertificate> =
-                match timeout(SYNC_TIMEOUT, request).await.ok()? {
-                    // Release 0.3 lacks the operation.
-                    Err(ConnectionError::Status { status: 404, .. }) => return Some(()),
-                    response => response.ok()?,
-                };
+                timeout(SYNC_TIMEOUT, request).await.ok()?.ok()?;
             let Some(last) = certificates.last() else { return Some(()) };
             let last_version = last.statement.directory_version;
             let merge = move |store: &Self| store.merge_last_certificates(certificates);

@@ -16,7 +16,6 @@ use qmix_relay::monitoring::RelayStatus;
 use tokio::time::timeout;
 
 use super::cascades::remove_cascade;
-use super::public_versions::is_confirmed;
 use crate::commands::status::{Answers, query_relays};
 
 const MAX_LISTED_MAILBOX_COUNT: usize = 5;
@@ -90,7 +89,6 @@ pub async fn remove_published_cascade(
     }
     let exit_relays = published.get_bucket_group(id).into_iter().flat_map(|group| group.relays);
     let relays = cascade.into_iter().flat_map(|cascade| &cascade.groups[0]).chain(exit_relays);
-    let relays = relays.chain(draft.cascades.iter().flat_map(Cascade::iter_members));
     let answers = &query_relays(relays, proxy.clone()).await;
     let known_count = draft.ended_cascades.len();
     let removal = Removal { published, first_inactive_version, answers, is_forced };
@@ -123,25 +121,6 @@ async fn find_version_after_tips(
     Some(high_version)
 }
 
-/// Relays before release 0.4 would keep their version for good, and with it closed mailboxes and
-/// cascades. `--force` does not skip this check, since a listed cascade on standby does no harm.
-pub(super) fn check_relays_read_format_4(
-    published: &Directory,
-    draft: &Directory,
-    answers: &Answers,
-) -> Result<()> {
-    let is_format_raised = published.ended_cascades.is_empty() && !draft.ended_cascades.is_empty();
-    let is_outdated = |status: &RelayStatus| {
-        ["0.1.", "0.2.", "0.3."].iter().any(|release| status.software_version.starts_with(release))
-    };
-    ensure!(
-        !is_format_raised || !is_confirmed(draft, answers, is_outdated),
-        "relays of a release before 0.4 cannot read a directory with an ended cascade; upgrade them \
-         first, and until then use `qmix authority cascade standby`"
-    );
-    Ok(())
-}
-
 struct Removal<'a> {
     published: &'a Directory,
     first_inactive_version: Option<u64>,
@@ -162,11 +141,9 @@ impl Removal<'_> {
                 removed.map_or(Ok(()), end_service).map(|()| Vec::new())
             }
         };
-        let advice = result.with_context(|| {
+        result.with_context(|| {
             format!("cascade {id} may still hold tips or replies; try again later")
-        })?;
-        check_relays_read_format_4(self.published, draft, self.answers)?;
-        Ok(advice)
+        })
     }
 
     fn reassign_buckets(&self, draft: &mut Directory, cascade: &Cascade) -> Result<Vec<String>> {
@@ -343,8 +320,7 @@ fn check_retention_ended(
     fault_count: usize,
     last_batch: BatchNumber,
 ) -> Result<()> {
-    // A store also reports no retained batch while it loads, refills or lacks the acknowledgements, or
-    // if it is of release 0.3.
+    // A store also reports no retained batch while it loads, refills or lacks the acknowledgements.
     let has_ended = |store: &&&BucketStatus| {
         store.complete_batch.min(store.acknowledged_batch) >= last_batch
             && store
@@ -464,19 +440,6 @@ mod tests {
         assert_eq!(published.ended_cascades[0].last_batch, None);
         // The first removal was version 1, so a key of version 1 or 2 has no gap.
         assert_eq!((published.version, published.ended_cascades[0].ended_version), (2, 1));
-    }
-
-    #[test]
-    fn no_cascade_ends_while_three_members_of_a_group_cannot_read_format_4() {
-        let published = Directory {
-            cascades: vec![build_cascade(0, 0), build_cascade(1, 7)],
-            ..Default::default()
-        };
-        let is_removed = |(count, release): (usize, &str)| {
-            let status = RelayStatus { software_version: release.into(), ..Default::default() };
-            remove_first_cascade(&published, &build_answers(count, &status), true).is_ok()
-        };
-        assert_eq!([(3, "0.3.0"), (2, "0.3.0"), (7, "0.4.0")].map(is_removed), [false, true, true]);
     }
 
     #[test]

@@ -19,7 +19,7 @@ use qmix_relay::monitoring::RelayStatus;
 use tokio::time::{sleep, timeout};
 
 use super::cascades::find_dropped_cascade;
-use super::drain::{check_relays_read_format_4, get_status};
+use super::drain::get_status;
 use super::workspace::is_present;
 use super::{Workspace, read_signed_directory};
 use crate::commands::status::{Answers, get_timeout, query_relays};
@@ -64,9 +64,9 @@ pub async fn import_public_versions(workspace: &mut Workspace, output: &Path) ->
     );
     let Some(published) = &workspace.published else { return Ok(()) };
     check_relay_version(workspace, published, &directory, &answers)?;
-    let Some((draft, _)) = workspace.verify_draft()? else { return Ok(()) };
-    // The relays may not have answered `cascade remove`.
-    check_relays_read_format_4(&directory, &draft, &answers)?;
+    if workspace.verify_draft()?.is_none() {
+        return Ok(());
+    }
     // A mirror may be from the same backup or disk snapshot as the working directory.
     ensure!(
         is_confirmed(&directory, &answers, |_| true),
@@ -212,7 +212,7 @@ pub fn has_conflicting_version(
 }
 
 /// Returns whether the statuses of f+1 members of some group satisfy `predicate`.
-pub(super) fn is_confirmed(
+fn is_confirmed(
     directory: &Directory,
     answers: &Answers,
     predicate: impl Fn(&RelayStatus) -> bool,

@@ -10,7 +10,6 @@ use axum::middleware::{Next, from_fn};
 use axum::response::{IntoResponse, Response};
 use qmix_protocol::directory::EndedCascade;
 use qmix_protocol::{BatchNumber, CascadeId};
-use qmix_relay::monitoring::RelayStatus;
 use qmix_relay::{Environment, Relay, RelayConfig, RelayHandle};
 use rustix::process::Signal;
 use tokio::runtime::Runtime;
@@ -149,24 +148,4 @@ fn absent_newsroom_and_lying_relay_neither_block_a_replacement_nor_cost_a_tip() 
     network.stop_relay(4, Signal::TERM);
     network.start_relay(4);
     wait_until(has_notice);
-}
-
-#[test]
-fn ended_cascade_is_not_published_to_relays_of_0_3_that_did_not_answer_its_removal() {
-    let network = Network::create(1);
-    let operators = &network.operators;
-    let descriptors = [4, 5, 6, 7].map(|index| operators.initialize_relay(index)).join(" ");
-    operators.run_authority(&format!("cascade add --groups 1 --group-size 4 {descriptors}"));
-    network.publish(&["cascade drain 1"]);
-    operators.run_authority("cascade remove 1 --force");
-    for signer in 0..2 {
-        operators.run_authority(&format!("sign --key signer-{signer}/secret.key"));
-    }
-    let status = RelayStatus { software_version: "0.3.0".into(), ..Default::default() };
-    let _relays = [0, 1].map(|index| {
-        let router =
-            axum::Router::new().route("/v1/status", axum::routing::get(Json(status.clone())));
-        start_relay_with_router(&network, index, move |_| router.clone())
-    });
-    network.wait_for_error("publish --output www/directory.bin", "a release before 0.4");
 }

@@ -325,9 +325,6 @@ async fn serve_replies(
     let head = Some(files.last().ok_or(StatusCode::NOT_FOUND)?.certificate.clone());
     Ok(match &*operation {
         "reply-status" => encode(&ReplyStatus { head, ..Default::default() }),
-        "reply-expiry" if member.network.lock_state().is_reply_expiry_unknown => {
-            return Err(StatusCode::NOT_FOUND);
-        }
         "reply-expiry" => encode(&Epoch(0)),
         _ => {
             let (first, last): (Epoch, Epoch) = borsh::from_slice(&body).unwrap();

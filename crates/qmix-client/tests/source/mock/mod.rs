@@ -123,8 +123,6 @@ pub struct State {
     pub reply_files: Vec<Arc<ReplyFile>>,
     /// The number of requests for more than two of them, which get no answer, as on a slow link.
     pub stalled_download_count: usize,
-    /// The members lack the operation `reply-expiry`, like those of release 0.2.
-    pub is_reply_expiry_unknown: bool,
 }
 
 pub struct MockNetwork {
@@ -228,7 +226,6 @@ impl MockNetwork {
                 included: Vec::new(),
                 reply_files: Vec::new(),
                 stalled_download_count: 0,
-                is_reply_expiry_unknown: false,
             }),
         });
         network.publish_directory(network.directory.clone());

@@ -1,17 +1,20 @@
 //! Entries are deleted when, and only when, no mailbox needs them.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use axum::http::StatusCode;
+use axum::body::Body;
+use axum::http::{Request, StatusCode, Version};
 use qmix_protocol::context::encode;
 use qmix_protocol::directory::MailboxState;
 use qmix_protocol::{BatchNumber, CascadeId};
+use tower::ServiceExt;
 
 use super::harness::{
     ALL_MEMBERS, Behavior, CASCADE, Group, NETWORK, TIMEOUT, build_mailbox, get_key, list_files,
     wait_until,
 };
-use crate::buckets::BucketStore;
+use crate::buckets::{BucketStore, build_router};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn running_newsrooms_empty_every_store_despite_dropped_acknowledgements() {
@@ -119,6 +122,31 @@ async fn new_mailboxes_lose_no_tip_to_a_late_directory() {
         newsroom.follower.finish().await;
     }
     group.wait_until_empty(ALL_MEMBERS).await;
+}
+
+/// Release 0.1 has such a key, uses HTTP/1.1, and skips the entries of seal version 2.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn key_with_seal_version_1_acknowledges_only_over_http_2() {
+    let mut group = Group::start(2);
+    group.add_batch(&[(0, 1), (1, 1)]);
+    group.change_client_directory(|directory| directory.mailboxes[0].seal_version = 1);
+    group.update_store_directory();
+    let (store, version) = (group.get_store(0), group.client_directory.borrow().version);
+    wait_until("the store has the directory", || {
+        store.lock_acknowledgements().directory_version == version
+    })
+    .await;
+    let cases =
+        [(0, Version::HTTP_11, false), (0, Version::HTTP_2, true), (1, Version::HTTP_11, true)];
+    for (mailbox, http_version, is_accepted) in cases {
+        let item = get_key(mailbox).acknowledgement_secret().sign(NETWORK, CASCADE, BatchNumber(1));
+        let request = Request::post(format!("/v1/cascades/{CASCADE}/buckets/acknowledge"));
+        let request = request.version(http_version).body(Body::from(encode(&vec![item]))).unwrap();
+        let served_store = store.clone();
+        let router = build_router(Arc::new(move |_| Some(served_store.clone())));
+        assert_eq!(router.oneshot(request).await.unwrap().status().is_success(), is_accepted);
+        assert_eq!(store.lock_acknowledgements().get_latest(&item.key).is_some(), is_accepted);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
