@@ -48,24 +48,23 @@ def activate_cascade(network: Network, cascade: int) -> None:
 
 
 def upgrade_without_outage(clients: Clients, program: Path) -> None:
-    """Uses cascade 1 if the network has one, and otherwise adds it with new relays."""
+    """The old program must be of release 0.4. Uses cascade 1, or adds it with new relays."""
     network = clients.network
     network.authority_program = program
-    # The other newsrooms keep the old program until the end.
-    clients.upgrade_parties(["early"], program)
+    # One newsroom and half of the sources upgrade too early, so both releases meet both.
+    clients.upgrade_parties(["early", *clients.sources[::2]], program)
     if len(network.cascades) == 1:
         network.add_cascades("cascade add", program, 1)
     else:
         network.drain_cascade(1)
         upgrade_idle_cascade(clients, 1, program)
     activate_cascade(network, 1)
-    clients.upgrade_parties(clients.sources[::2], program)
-    clients.upgrade_parties(clients.sources[1::2], program)
     network.drain_cascade(0)
     upgrade_idle_cascade(clients, 0, program)
     activate_cascade(network, 0)
     logger.info("moving all tips to cascade 0")
     network.drain_cascade(1)
+    clients.upgrade_parties(clients.sources[1::2], program)
 
 
 def upgrade_to_reserves(clients: Clients, program: Path) -> None:
