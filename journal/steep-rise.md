@@ -52,6 +52,10 @@ the page interval, whose thresholds are 45 and 50%.
 **So a flood that opens everything is about four times smaller.** The last row had 6 while the load's return after the failure counted as a rise. A rise now counts only above the highest load of the last 20 s.
 The remainder comes from the dead cascade's last reports, which count for 3 s beside the load that has moved.
 
+With 48 cascades, the aftershock and the calm passed under three attacks, in 15 to 18 minutes. **Under `Withhold` the test fails,** so the fifth did not run: one cascade closed and opened once more. A set that closed it
+lost, 0.2 s later, to another with the same sequence number, and the model had already begun the deactivation. Votes split like that when a closing cascade leaves about 10 s after the previous change. The load was
+too low for either forecast to open anything, so by reading this race is older than the long forecast. It is not fixed.
+
 ## Shedding
 
 It now starts at 250 packets per batch, whatever the stated rate. In the timed simulator with half a core per member, two silent members and a slower exit member, the slowest tip from its submission took:
@@ -71,4 +75,11 @@ In the rehearsal's last phases, gateways reported 4,000 to 7,000 refusals a seco
 So refusals had displaced the mixing, and the controller's limit swung between 0 and the full rate. **This is not fixed.**
 
 A refused source makes 22 connections before it posts with a stamp. Checking one cascade instead of two from the second retry on left 16. But a source then took 12.9 s to find a third cascade after its opening, which
-`source_waits_for_a_reserve_cascade_before_it_turns_to_stamps` forbids, so I dropped that. A source needs a signal with which a gateway can lengthen its delays.
+`source_waits_for_a_reserve_cascade_before_it_turns_to_stamps` forbids, so I dropped that.
+
+| Further option, on paper | Why it was not built |
+|---|---|
+| After refusals by four cascades, one request after each of 2, 4, 8 and 16 s | At 1.5 times the capacity a tip makes 6 requests instead of 10. With the pages', that is still about 7,000 refusals a second for each cascade. And with two refusing cheaters in every group, about 40 times more sources would search for 10 s. |
+| A limit on the connections that a gateway accepts each second | The kernel still completes them, and a flood at that rate would keep out the sources with stamps. |
+
+Keeping the throughput needs about one request for each refused packet, and so a signal with which f+1 gateways can tell a source when to return.
