@@ -6,7 +6,9 @@ use std::sync::{Arc, Mutex, PoisonError};
 use zeroize::{Zeroize, Zeroizing};
 
 use crate::secret::run_and_erase_stack;
-use crate::x25519::{Exchanges, Point, Scalar, WrappingKeys, get_backend, is_zero, read_point};
+use crate::x25519::{
+    Exchanges, PeelingChain, Point, Scalar, WrappingKeys, get_backend, is_zero, read_point,
+};
 use crate::{Digest, EnvelopeKeys, LayerSecret};
 
 /// The number of chains that stay prepared. One for three groups of 21 layers takes 480 KiB.
@@ -44,6 +46,8 @@ pub(crate) struct BlockKeys {
     body_keys: Zeroizing<Vec<BodyKey>>,
     has_zero_secret: Vec<bool>,
     blinded_elements: Option<Zeroizing<Vec<Point>>>,
+    /// The state from which the next layer's keys follow, or `None` after the last of the secrets.
+    pub(crate) next_chain: Option<Box<dyn PeelingChain>>,
 }
 
 /// One packet's part of [`BlockKeys`].
@@ -56,6 +60,61 @@ pub(crate) struct PacketKeys<'a> {
 }
 
 impl BlockKeys {
+    /// Returns the keys of `packets`, which start with their elements, for the first of `secrets`. A
+    /// group's last layer discards the elements unless it `keeps_last_element`.
+    ///
+    /// # Panics
+    /// If `secrets` are empty, or not consecutive layers of one group and epoch.
+    pub(crate) fn derive_first(
+        secrets: &[LayerSecret],
+        packets: &[&[u8]],
+        keeps_last_element: bool,
+    ) -> Self {
+        assert!(
+            secrets.is_sorted_by(|earlier, later| {
+                earlier.context() == later.context() && earlier.layer() + 1 == later.layer()
+            }),
+            "secrets must be consecutive layers with one context"
+        );
+        let multiplication_count = (secrets.iter())
+            .map(|secret| 1 + usize::from(is_blinding(secret, keeps_last_element)))
+            .sum();
+        let elements = packets.iter().map(|packet| read_point(packet)).collect();
+        run_and_erase_stack(|| {
+            let chain =
+                get_backend().start_peeling(elements, &secrets[0].scalar.0, multiplication_count);
+            Self::derive_from_chain(chain, secrets, keeps_last_element)
+        })
+    }
+
+    /// Like [`Self::derive_first`], from the previous layer's `next_chain` and the remaining `secrets`.
+    pub(crate) fn derive_next(
+        chain: &dyn PeelingChain,
+        secrets: &[LayerSecret],
+        keeps_last_element: bool,
+    ) -> Self {
+        run_and_erase_stack(|| {
+            Self::derive_from_chain(chain.clone_chain(), secrets, keeps_last_element)
+        })
+    }
+
+    fn derive_from_chain(
+        mut chain: Box<dyn PeelingChain>,
+        secrets: &[LayerSecret],
+        keeps_last_element: bool,
+    ) -> Self {
+        let (secret, exchanges) = (&secrets[0], chain.get_exchanges());
+        let (body_keys, blinding_scalars) = derive_layer_keys(&secret.binding, exchanges);
+        let has_zero_secret = exchanges.shared_secrets.iter().map(is_zero).collect();
+        let next_scalar = secrets.get(1).map(|next| &*next.scalar.0);
+        let blinded_elements = is_blinding(secret, keeps_last_element).then(|| {
+            chain.blind_elements(&blinding_scalars, next_scalar);
+            chain.get_exchanges().elements.clone()
+        });
+        let next_chain = next_scalar.is_some().then_some(chain);
+        Self { body_keys, has_zero_secret, blinded_elements, next_chain }
+    }
+
     pub(crate) fn get_packet_keys(&self, index: usize) -> PacketKeys<'_> {
         PacketKeys {
             body_key: &self.body_keys[index],
@@ -65,43 +124,8 @@ impl BlockKeys {
     }
 }
 
-/// Returns the keys of `packets`, which start with their elements, for each of `secrets`. A group's
-/// last layer discards the elements unless it `keeps_last_element`.
-///
-/// # Panics
-/// If `secrets` are not consecutive layers of one group and epoch.
-pub(crate) fn derive_holder_keys(
-    secrets: &[LayerSecret],
-    packets: &[&[u8]],
-    keeps_last_element: bool,
-) -> Vec<BlockKeys> {
-    assert!(
-        secrets.is_sorted_by(|earlier, later| {
-            earlier.context() == later.context() && earlier.layer() + 1 == later.layer()
-        }),
-        "secrets must be consecutive layers with one context"
-    );
-    let Some(first_secret) = secrets.first() else { return Vec::new() };
-    let is_blinding = |secret: &LayerSecret| keeps_last_element || !secret.is_last;
-    let multiplication_count =
-        secrets.iter().map(|secret| 1 + usize::from(is_blinding(secret))).sum();
-    let elements = packets.iter().map(|packet| read_point(packet)).collect();
-    run_and_erase_stack(|| {
-        let mut chain =
-            get_backend().start_peeling(elements, &first_secret.scalar.0, multiplication_count);
-        let derive_block_keys = |(index, secret): (usize, &LayerSecret)| {
-            let exchanges = chain.get_exchanges();
-            let (body_keys, blinding_scalars) = derive_layer_keys(&secret.binding, exchanges);
-            let has_zero_secret = exchanges.shared_secrets.iter().map(is_zero).collect();
-            let blinded_elements = is_blinding(secret).then(|| {
-                let next_scalar = secrets.get(index + 1).map(|next| &*next.scalar.0);
-                chain.blind_elements(&blinding_scalars, next_scalar);
-                chain.get_exchanges().elements.clone()
-            });
-            BlockKeys { body_keys, has_zero_secret, blinded_elements }
-        };
-        secrets.iter().enumerate().map(derive_block_keys).collect()
-    })
+fn is_blinding(secret: &LayerSecret, keeps_last_element: bool) -> bool {
+    keeps_last_element || !secret.is_last
 }
 
 /// The public keys of the layers through which one element passes, prepared for many packets.

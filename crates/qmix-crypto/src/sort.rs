@@ -1,7 +1,6 @@
 //! The sort that shuffles a batch.
 
 use rayon::prelude::*;
-use zeroize::Zeroizing;
 
 use crate::Chunk;
 use crate::parallel::get_min_task_length;
@@ -12,25 +11,18 @@ pub fn sort_packets<'a, Output>(
     packets: impl Iterator<Item = &'a [u8]>,
     visitor: impl FnOnce(&[&[u8]]) -> Output,
 ) -> Output {
+    // A reallocation of `keyed` would leave prefixes behind in the order of the input.
     let packets = Vec::from_iter(packets);
-    let indices = sort_indices(packets.iter().copied());
-    let mut sorted = Vec::from_iter(indices.iter().map(|&index| packets[index]));
-    let output = visitor(&sorted);
-    // The addresses of the sorted packets give the permutation.
-    erase_items(&mut sorted, &[]);
-    output
-}
-
-/// Returns the indices of `packets`, in ascending order of those as byte strings.
-pub(crate) fn sort_indices<'a>(packets: impl Iterator<Item = &'a [u8]>) -> Zeroizing<Vec<usize>> {
     // The prefix decides nearly all comparisons without a cache miss. Packets that share it are
     // compared in full, so the worst case remains O(n log n) comparisons.
-    let keyed = packets.enumerate().map(|(index, packet)| (read_prefix(packet), packet, index));
-    let mut keyed = Vec::from_iter(keyed);
+    let mut keyed = Vec::from_iter(packets.iter().map(|&packet| (read_prefix(packet), packet)));
     keyed.sort_unstable();
-    let indices = Zeroizing::new(keyed.iter().map(|&(.., index)| index).collect());
+    let mut sorted = Vec::from_iter(keyed.iter().map(|&(_, packet)| packet));
+    let output = visitor(&sorted);
+    // The addresses of the sorted packets give the permutation.
     erase_items(&mut keyed, Default::default());
-    indices
+    erase_items(&mut sorted, &[]);
+    output
 }
 
 /// Copies `packets` into chunks of `chunk_packet_count` packets; the last may have fewer.

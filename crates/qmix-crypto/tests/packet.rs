@@ -72,7 +72,8 @@ fn any_bytes_peel_alike_alone_and_in_a_run() {
         for secret in secrets {
             expected = expected.iter().map(|packet| peel_packet(secret, packet, ranges)).collect();
             expected.sort();
-            assert!(peeler.visit_chunks_and_peel(3, <[u8]>::to_vec).concat() == expected.concat());
+            assert!(peeler.visit_chunks(3, <[u8]>::to_vec).concat() == expected.concat());
+            assert_eq!(peeler.peel_layer(), secret.layer() + 1 < secrets.len());
         }
         peeler.finish(|outputs| assert!(outputs == list_slices(&expected)));
     }

@@ -159,7 +159,7 @@ impl Context {
         work: Work,
         function: impl FnOnce(&dyn BlobReader) -> JobOutput + Send + 'static,
     ) {
-        self.actions.push(Action::RunJob(Job { priority, work, function: Box::new(function) }));
+        self.actions.push(Action::RunJob(Job::new(priority, work, function)));
     }
 
     pub fn emit(&mut self, event: Event) {

@@ -117,7 +117,8 @@ pub enum Action {
     /// Gives the bytes per second of the cascade's packets, or `None` while the member catches up, as it
     /// does at its start. See [`crate::link_share::LinkShare::compute_mean_rate`]. A driver may ignore it.
     SetLoad(Option<f64>),
-    /// Starts at once, on any thread; the driver answers with [`Input::JobFinished`].
+    /// Starts at once, on any thread; the driver answers with [`Input::JobFinished`], and starts the
+    /// job's continuation in the same way.
     RunJob(Job),
     Emit(Event),
 }

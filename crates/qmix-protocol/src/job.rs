@@ -30,7 +30,9 @@ pub trait BlobReader {
     fn record_verification(&self, _id: BlobId) {}
 }
 
-type JobFunction = dyn FnOnce(&dyn BlobReader) -> JobOutput + Send;
+/// Returns the job's output, and the job that continues it. The priorities of those two must both be
+/// between [`Job::URGENT`] and [`Job::BACKGROUND`].
+type JobFunction = dyn FnOnce(&dyn BlobReader) -> (JobOutput, Option<Job>) + Send;
 
 /// The size of a job, from which a simulated driver derives its duration.
 #[derive(Clone, Copy, Debug, Default)]
@@ -54,10 +56,30 @@ pub struct Job {
 }
 
 impl Job {
-    /// The priority of a job that does not wait for layers, whose priority is their batch's number.
+    /// The priority of a job that does not wait for layers.
     pub const URGENT: u64 = 0;
     /// The priority of a job that no batch waits for. It does not wait for layers either.
     pub const BACKGROUND: u64 = u64::MAX;
+
+    /// Returns a job without a continuation.
+    pub fn new(
+        priority: u64,
+        work: Work,
+        function: impl FnOnce(&dyn BlobReader) -> JobOutput + Send + 'static,
+    ) -> Self {
+        Self { priority, work, function: Box::new(|reader| (function(reader), None)) }
+    }
+
+    /// Runs the job and its continuations on this thread, and returns their outputs.
+    pub fn run_to_end(self, reader: &dyn BlobReader) -> Vec<JobOutput> {
+        let (mut outputs, mut next_job) = (Vec::new(), Some(self));
+        while let Some(job) = next_job {
+            let output;
+            (output, next_job) = (job.function)(reader);
+            outputs.push(output);
+        }
+        outputs
+    }
 }
 
 impl fmt::Debug for Job {
@@ -125,7 +147,7 @@ pub enum MixingOutput {
         batch: BatchNumber,
         slice: u8,
         #[debug(skip)]
-        result: RunResult,
+        result: LayerResult,
     },
     Merged {
         batch: BatchNumber,
@@ -152,20 +174,17 @@ pub enum OutputDestination {
     BucketStore(Blob),
 }
 
-/// What a member keeps of its run of consecutive layers on one slice.
+/// What a member keeps of one layer of its run on one slice. The default is the result of a run whose
+/// batch was retired.
 #[derive(Debug, Default)]
-pub struct RunResult {
-    /// Its fragment of each step that another member joins.
-    pub fragments: Vec<(u8, Fragment)>,
-    /// The slice's output, if the run ends with the group's last layer.
+pub struct LayerResult {
+    pub packet_count: usize,
+    /// Its fragment of the step after the layer, which another member joins.
+    pub fragment: Option<(u8, Fragment)>,
+    /// The slice's output, if the layer is the group's last.
     pub output: Option<Bytes>,
-}
-
-impl RunResult {
-    /// Returns whether the batch was retired before the run's job started.
-    pub fn is_skipped(&self) -> bool {
-        self.fragments.is_empty() && self.output.is_none()
-    }
+    /// Whether the run has another result to come.
+    pub is_continued: bool,
 }
 
 #[derive(Debug)]

@@ -33,13 +33,16 @@ const BACKEND_VARIABLE: &str = "QMIX_X25519";
 pub(crate) const BLOCK_POINT_COUNT: usize = 64;
 
 /// For each packet of a block, the element and the shared secret at one layer.
+#[derive(Clone)]
 pub(crate) struct Exchanges {
     pub(crate) elements: Zeroizing<Vec<Point>>,
     pub(crate) shared_secrets: Zeroizing<Vec<Point>>,
 }
 
 /// The elements of a block of packets on their way through consecutive layers.
-pub(crate) trait PeelingChain {
+pub(crate) trait PeelingChain: Send + Sync {
+    fn clone_chain(&self) -> Box<dyn PeelingChain>;
+
     fn get_exchanges(&self) -> &Exchanges;
 
     /// Multiplies each element by its blinding scalar. The shared secrets become the products of
@@ -122,6 +125,7 @@ pub fn get_x25519_backend_name() -> &'static str {
 }
 
 /// The chain as specified: two separate multiplications per layer.
+#[derive(Clone)]
 struct DirectChain {
     backend: &'static dyn Backend,
     exchanges: Exchanges,
@@ -135,6 +139,10 @@ impl DirectChain {
 }
 
 impl PeelingChain for DirectChain {
+    fn clone_chain(&self) -> Box<dyn PeelingChain> {
+        Box::new(self.clone())
+    }
+
     fn get_exchanges(&self) -> &Exchanges {
         &self.exchanges
     }

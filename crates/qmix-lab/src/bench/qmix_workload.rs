@@ -6,7 +6,7 @@ use qmix_crypto::packet::*;
 use qmix_crypto::*;
 use qmix_protocol::MemberIndex;
 use qmix_protocol::blob::CHUNK_PACKET_COUNT;
-use qmix_protocol::mixing::{LayerMode, compute_run};
+use qmix_protocol::mixing::{LayerMode, Run};
 use qmix_protocol::transfer::{ErasureCode, decode_chunk};
 use rand::{CryptoRng, Rng};
 use serde::Serialize;
@@ -135,8 +135,15 @@ fn measure_run(
 ) -> Result<(Vec<u8>, f64, f64)> {
     let mode = LayerMode::WideBlock { size: PacketSize::STANDARD, exit_bucket_count: None };
     let compute_last_fragment = |sender| {
-        let mut result = compute_run(layout, sender, mode, secrets, packets);
-        (sender, result.fragments.swap_remove(secrets.len() - 1).1)
+        let mut run = Run::new(layout, sender, mode, secrets.to_vec(), packets.to_vec());
+        loop {
+            match run.compute_layer() {
+                (_, Some(next_run)) => run = next_run,
+                (result, None) => {
+                    break (sender, result.fragment.expect("a later layer exists").1);
+                }
+            }
+        }
     };
     let (fragments, layer_microseconds) =
         time_per_item(packet_count * secrets.len() * SENDERS.len(), || {

@@ -214,7 +214,8 @@ impl World {
                 }
             }
             ProcessEvent::FinishJob(job) => {
-                let output = (job.function)(&self.nodes[node].disk);
+                let (output, continuation) = (job.function)(&self.nodes[node].disk);
+                continuation.into_iter().for_each(|job| self.start_job(node, job));
                 self.push_input(node, Input::JobFinished(output));
             }
             ProcessEvent::Reconnect(to) if self.nodes[to].process.is_none() => {
@@ -328,6 +329,14 @@ impl World {
         Ok(())
     }
 
+    fn start_job(&mut self, node: NodeIndex, job: Job) {
+        if let Some(hardware) = &mut self.hardware {
+            return hardware.queue_job(node, job);
+        }
+        let time = self.now + draw_duration(&mut self.rng, 1..20);
+        self.schedule_process_event(node, time, ProcessEvent::FinishJob(job));
+    }
+
     fn execute_action(&mut self, node: NodeIndex, action: Action) -> Result<()> {
         if self.is_tracing {
             self.trace_action(node, &action);
@@ -338,13 +347,8 @@ impl World {
                 self.outputs.push((node, action));
                 return Ok(());
             }
-            Action::RunJob(job) if let Some(hardware) = &mut self.hardware => {
-                hardware.queue_job(node, job);
-                return Ok(());
-            }
             Action::RunJob(job) => {
-                let time = self.now + draw_duration(&mut self.rng, 1..20);
-                self.schedule_process_event(node, time, ProcessEvent::FinishJob(job));
+                self.start_job(node, job);
                 return Ok(());
             }
             Action::SetLoad(load) if let Some(hardware) = &mut self.hardware => {

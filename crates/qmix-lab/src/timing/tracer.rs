@@ -135,7 +135,8 @@ impl Tracer {
         let (tracer, function) = (self.clone(), job.function);
         let function = Box::new(move |reader: &dyn BlobReader| {
             let start = tracer.probe.get_timestamp();
-            let (output, wait_fraction) = tracer.probe.measure_core_wait(|| function(reader));
+            let ((output, mut continuation), wait_fraction) =
+                tracer.probe.measure_core_wait(|| function(reader));
             if let Some(subject) = Subject::from_job(&output) {
                 let end = tracer.probe.get_timestamp();
                 let mut cause = select_cause(&causes, subject)
@@ -143,9 +144,11 @@ impl Tracer {
                 cause.advance_to(start, Category::CoreWait, 0.0);
                 let core_wait = wait_fraction * (end.seconds - start.seconds);
                 cause.advance_to(end, Category::Computing, core_wait);
-                tracer.lock_state().finished_jobs.push(cause.continue_as(subject));
+                let cause = cause.continue_as(subject);
+                tracer.lock_state().finished_jobs.push(cause);
+                continuation = continuation.map(|job| tracer.wrap_job(job, [cause].into(), end));
             }
-            output
+            (output, continuation)
         });
         Job { function, ..job }
     }

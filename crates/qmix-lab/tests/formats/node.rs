@@ -39,7 +39,8 @@ impl Node {
                 Action::DeleteBlob(id) => self.disk.apply_bulk_write(BulkWrite::DeleteBlob(id)),
                 Action::StoreOutput { batch, .. } => self.inputs.push(Input::OutputStored(batch)),
                 Action::RunJob(job) => {
-                    self.inputs.push(Input::JobFinished((job.function)(&self.disk)));
+                    self.inputs
+                        .extend(job.run_to_end(&self.disk).into_iter().map(Input::JobFinished));
                 }
                 action => remaining_actions.push(action),
             }

@@ -181,7 +181,9 @@ impl Group {
             }
             Action::Respond { id: INJECTED_REQUEST, .. } => {}
             Action::Respond { id, response } => drop(self.responses.insert(id, Some(response))),
-            Action::RunJob(job) => inputs.push(Input::JobFinished((job.function)(disk))),
+            Action::RunJob(job) => {
+                inputs.extend(job.run_to_end(disk).into_iter().map(Input::JobFinished))
+            }
             Action::StoreBlob { id, blob } => {
                 disk.apply_bulk_write(BulkWrite::Blob(id, blob));
                 inputs.push(Input::BlobStored(id));

@@ -12,7 +12,7 @@ use crate::directory::Parameters;
 use crate::directory::capacity::PacketWork;
 use crate::driver::{Action, Input, JobOutput};
 use crate::ids::{Peer, Time};
-use crate::job::MixingOutput;
+use crate::job::{LayerResult, MixingOutput};
 use crate::message::heartbeat::Resource;
 use crate::message::{Message, transfer};
 
@@ -42,12 +42,11 @@ pub fn compute_min_capacity(parameters: &Parameters, layout: LayerLayout) -> f64
     FLOOD_SLOWDOWN_FACTOR * parameters.compute_peak_packet_rate(layout) / MAX_PEELING_UTILIZATION
 }
 
-/// Divides the time in which any peeling job was pending by the work of the finished ones. Work is a
-/// job's number of packets times its number of layers.
+/// Divides the time in which any run of layers was pending by the work of the finished layers, which is
+/// their number of packets.
 #[derive(Debug, Default)]
 struct PeelingJobs {
-    pending_count: usize,
-    pending_work: f64,
+    pending_run_count: usize,
     /// The busy time since a job last finished.
     unsampled_duration: Duration,
     finished_at: Time,
@@ -61,15 +60,14 @@ impl PeelingJobs {
         self.busy_seconds / PEELING_TIME_CONSTANT.as_secs_f64()
     }
 
-    fn finish_job(&mut self, now: Time, is_skipped: bool) {
-        let work = self.pending_work / self.pending_count.max(1) as f64;
-        self.pending_work -= work;
-        self.pending_count = self.pending_count.saturating_sub(1);
+    fn finish_job(&mut self, now: Time, result: &LayerResult) {
+        let finished_run_count = usize::from(!result.is_continued);
+        self.pending_run_count = self.pending_run_count.saturating_sub(finished_run_count);
         let elapsed = now.since(std::mem::replace(&mut self.finished_at, now));
         let weight = (-elapsed.div_duration_f64(PEELING_TIME_CONSTANT)).exp();
         self.busy_seconds =
             weight * self.busy_seconds + std::mem::take(&mut self.unsampled_duration).as_secs_f64();
-        self.finished_work = weight * self.finished_work + if is_skipped { 0.0 } else { work };
+        self.finished_work = weight * self.finished_work + result.packet_count as f64;
     }
 }
 
@@ -97,7 +95,7 @@ impl ResourceMonitor {
         self.advance_time(now);
         match input {
             Input::JobFinished(JobOutput::Mixing(MixingOutput::Peeled { result, .. })) => {
-                self.peeling_jobs.finish_job(now, result.is_skipped());
+                self.peeling_jobs.finish_job(now, result);
                 if self.peeling_jobs.compute_utilization() > MAX_PEELING_UTILIZATION {
                     self.busy_until = now + FINDING_DURATION;
                 }
@@ -147,8 +145,7 @@ impl ResourceMonitor {
         for action in actions {
             match action {
                 Action::RunJob(job) if job.work.peeled_packet_count > 0 => {
-                    self.peeling_jobs.pending_count += 1;
-                    self.peeling_jobs.pending_work += job.work.peeled_packet_count as f64;
+                    self.peeling_jobs.pending_run_count += 1;
                 }
                 Action::StoreBlob { id, .. } => _ = self.write_start_times.insert(*id, now),
                 _ => {}
@@ -158,7 +155,7 @@ impl ResourceMonitor {
 
     fn advance_time(&mut self, now: Time) {
         let elapsed = now.since(std::mem::replace(&mut self.updated_at, now));
-        if self.peeling_jobs.pending_count > 0 {
+        if self.peeling_jobs.pending_run_count > 0 {
             self.peeling_jobs.unsampled_duration += elapsed.min(MAX_STEP_DURATION);
         }
     }

@@ -1,18 +1,18 @@
 //! One batch on its way through the layers that this member holds.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use qmix_crypto::LayerSecret;
 
 use super::input::prepare_input;
-use super::layers::{LayerMode, compute_run, merge_slices};
+use super::layers::{LayerMode, Run, count_bytes, merge_slices};
 use super::output::encode_output;
 use super::{History, JobOutput};
 use crate::certificate::BatchPosition;
 use crate::context::Context;
-use crate::driver::{Job, Work};
+use crate::driver::{Action, BlobReader, Job, Work};
 use crate::ids::BatchNumber;
 use crate::keys::Keys;
 use crate::packet_format::PacketFormat;
@@ -37,8 +37,23 @@ pub struct Batch {
     run_token: Arc<()>,
 }
 
-fn count_bytes(packets: &[Bytes]) -> usize {
-    packets.iter().map(Bytes::len).sum()
+/// The oldest batch goes first, and within it the lowest sum of `layer` and `slice`. Shards are sent in
+/// the same order.
+fn compute_priority(batch: BatchNumber, layer: usize, slice: u8) -> u64 {
+    (batch.0 << u8::BITS) + layer as u64 + u64::from(slice)
+}
+
+/// Returns the job of the next layer of `run`. Each layer has its own, so that the member that joins
+/// after it does not wait for the rest of the run.
+fn build_layer_job(batch: BatchNumber, slice: u8, run: Run, run_token: Weak<()>) -> Job {
+    let (priority, work) = (compute_priority(batch, run.get_next_layer(), slice), run.get_work());
+    let function = Box::new(move |_: &dyn BlobReader| {
+        let is_retired = run_token.strong_count() == 0;
+        let (result, run) = if is_retired { Default::default() } else { run.compute_layer() };
+        let next_job = run.map(|run| build_layer_job(batch, slice, run, run_token));
+        (JobOutput::Peeled { batch, slice, result }.into(), next_job)
+    });
+    Job { priority, work, function }
 }
 
 impl Batch {
@@ -115,22 +130,9 @@ impl Batch {
                 .take_while(|&layer| committee.get_holders(layer).contains(own_index));
             let secrets: Option<Vec<_>> = layers.map(|layer| secrets[layer].clone()).collect();
             let Some(secrets) = secrets else { return true };
-            let packets = std::mem::take(packets);
-            let packet_count = count_bytes(&packets) / committee.packet_size.mixed_length();
-            let is_decoding = context.downstream().is_none()
-                && usize::from(step) + secrets.len() == layout.layer_count();
-            let work = Work {
-                peeled_packet_count: secrets.len() * packet_count,
-                decoded_packet_count: if is_decoding { packet_count } else { 0 },
-                byte_count: secrets.len() * count_bytes(&packets),
-                ..Work::default()
-            };
-            let token = Arc::downgrade(&self.run_token);
-            context.run_job(batch.0, work, move |_| {
-                let compute_result = |_| compute_run(layout, own_index, mode, &secrets, &packets);
-                let result = token.upgrade().map(compute_result).unwrap_or_default();
-                JobOutput::Peeled { batch, slice, result }.into()
-            });
+            let run = Run::new(layout, own_index, mode, secrets, std::mem::take(packets));
+            let job = build_layer_job(batch, slice, run, Arc::downgrade(&self.run_token));
+            context.actions.push(Action::RunJob(job));
             false
         });
     }
@@ -149,7 +151,7 @@ impl Batch {
         let mode = LayerMode::new(&context.config, format);
         // It sorts, encodes, and either encrypts or indexes the output.
         let work = Work { byte_count: 3 * count_bytes(&outputs), ..Work::default() };
-        context.run_job(batch.0, work, move |_| {
+        context.run_job(compute_priority(batch, layout.layer_count(), 0), work, move |_| {
             let (output, packet_count) = merge_slices(layout, mode, &outputs);
             let output =
                 encode_output(layout, own_index, batch, handoff_secret, output, packet_count);
@@ -160,50 +162,108 @@ impl Batch {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use qmix_crypto::packet::MIXED_PACKET_BYTES;
     use qmix_crypto::{Digest, LayerContext, LayerSeed};
 
     use super::*;
-    use crate::driver::{Action, Input};
+    use crate::driver::Input;
     use crate::health::ResourceMonitor;
+    use crate::job::LayerResult;
     use crate::testing::{NoBlobs, build_context};
 
-    #[test]
-    fn queued_run_of_a_retired_batch_is_skipped_and_is_no_sample_of_the_speed() {
-        let (mut context, mut batch) = (build_context().0, Batch::default());
-        let layout = context.committee().layout;
-        let keys = LayerContext { network: Digest::default(), cascade: 0, group: 0, epoch: 0 };
-        let derive_secret =
-            |layer| LayerSeed::from_bytes([1; 32]).derive_secret(&keys, layout, layer);
-        let secrets = Vec::from_iter((0..layout.layer_count()).map(derive_secret).map(Some));
-        batch.handle_slices(&context, vec![vec![vec![9; MIXED_PACKET_BYTES].into()]; 2]);
-        batch.start_runs(
-            &mut context,
-            BatchNumber(1),
-            PacketFormat::V2 { bucket_count: 1 },
-            &secrets,
-        );
-        let mut monitor = ResourceMonitor::default();
-        monitor.observe_actions(context.now, &context.actions);
+    /// A member that has started the first run on each of two slices.
+    struct Fixture {
+        context: Context,
+        batch: Option<Batch>,
+        monitor: ResourceMonitor,
+        jobs: Vec<Job>,
+    }
 
-        let mut finish_job = || {
-            let Some(Action::RunJob(job)) = context.actions.pop() else {
-                panic!("a job is missing")
+    impl Fixture {
+        fn new() -> Self {
+            let (mut context, mut batch) = (build_context().0, Batch::default());
+            let layout = context.committee().layout;
+            let keys = LayerContext { network: Digest::default(), cascade: 0, group: 0, epoch: 0 };
+            let derive_secret =
+                |layer| LayerSeed::from_bytes([1; 32]).derive_secret(&keys, layout, layer);
+            let secrets = Vec::from_iter((0..layout.layer_count()).map(derive_secret).map(Some));
+            // Member 0 holds the layers 5 to 16.
+            for slice in 0..2 {
+                batch.handle_step(5, slice, vec![vec![9; MIXED_PACKET_BYTES].into()]);
+            }
+            let format = PacketFormat::V2 { bucket_count: 1 };
+            batch.start_runs(&mut context, BatchNumber(1), format, &secrets);
+            let mut monitor = ResourceMonitor::default();
+            monitor.observe_actions(context.now, &context.actions);
+            let jobs = Vec::from_iter(context.actions.drain(..).map(|action| match action {
+                Action::RunJob(job) => job,
+                action => panic!("the action is not a job: {action:?}"),
+            }));
+            Self { context, batch: Some(batch), monitor, jobs }
+        }
+
+        /// Runs the first job by priority for 10 ms. Returns its slice and the step of its fragment.
+        fn finish_job(&mut self) -> (u8, Option<u8>) {
+            self.jobs.sort_by_key(|job| job.priority);
+            let (output, next_job) = (self.jobs.remove(0).function)(&NoBlobs);
+            let crate::job::JobOutput::Mixing(JobOutput::Peeled { slice, result, .. }) = &output
+            else {
+                panic!("the job is not a layer: {output:?}")
             };
-            context.now = context.now + std::time::Duration::from_millis(10);
-            let output = (job.function)(&NoBlobs);
-            let crate::job::JobOutput::Mixing(JobOutput::Peeled { result, .. }) = &output else {
-                panic!("the job is not a run: {output:?}")
-            };
-            let fragment_count = result.fragments.len();
-            monitor.observe_input(&context, &Input::JobFinished(output));
-            (fragment_count, monitor.compute_packet_nanoseconds(&context.config))
-        };
-        let (fragment_count, packet_nanoseconds) = finish_job();
-        assert!(fragment_count > 0 && packet_nanoseconds > 0);
-        drop(batch);
-        let (fragment_count, later_nanoseconds) = finish_job();
-        assert_eq!(fragment_count, 0);
-        assert!(later_nanoseconds > packet_nanoseconds * 3 / 2, "{later_nanoseconds} ns");
+            let LayerResult { fragment, is_continued, .. } = result;
+            assert_eq!(*is_continued, next_job.is_some());
+            let summary = (*slice, fragment.as_ref().map(|&(step, _)| step));
+            self.jobs.extend(next_job);
+            self.context.now = self.context.now + Duration::from_millis(10);
+            self.monitor.observe_input(&self.context, &Input::JobFinished(output));
+            summary
+        }
+
+        fn compute_packet_nanoseconds(&self) -> u32 {
+            self.monitor.compute_packet_nanoseconds(&self.context.config)
+        }
+    }
+
+    #[test]
+    fn each_layer_is_a_job_in_the_order_of_layer_plus_slice() {
+        let mut fixture = Fixture::new();
+        let results = Vec::from_iter((0..24).map(|_| fixture.finish_job()));
+        assert!(fixture.jobs.is_empty());
+        assert!(results.is_sorted_by_key(|&(slice, step)| slice + step.unwrap()));
+        for slice in 0..2 {
+            let steps = results.iter().filter(|result| result.0 == slice);
+            assert!(steps.map(|result| result.1.unwrap()).eq(6..=17));
+        }
+    }
+
+    #[test]
+    fn member_is_busy_from_the_first_layer_of_its_runs_to_the_last() {
+        let mut fixture = Fixture::new();
+        (0..24).for_each(|_| _ = fixture.finish_job());
+        let utilization = fixture.monitor.compute_peeling_utilization();
+        assert!((0.046..0.048).contains(&utilization), "{utilization}");
+        // A pending run would add this time to the next sample.
+        let now = fixture.context.now + Duration::from_millis(400);
+        fixture.monitor.observe_actions(now, &[]);
+        let result = LayerResult::default();
+        let output = JobOutput::Peeled { batch: BatchNumber(1), slice: 0, result };
+        fixture.context.now = now;
+        fixture.monitor.observe_input(&fixture.context, &Input::JobFinished(output.into()));
+        assert!(fixture.monitor.compute_peeling_utilization() < utilization);
+    }
+
+    #[test]
+    fn runs_of_a_retired_batch_are_skipped_and_are_no_sample_of_the_speed() {
+        let mut fixture = Fixture::new();
+        assert_eq!(fixture.finish_job(), (0, Some(6)));
+        let nanoseconds = fixture.compute_packet_nanoseconds();
+        assert!(nanoseconds > 0);
+        fixture.batch = None;
+        assert_eq!([fixture.finish_job(), fixture.finish_job()], [(1, None), (0, None)]);
+        assert!(fixture.jobs.is_empty());
+        let later_nanoseconds = fixture.compute_packet_nanoseconds();
+        assert!(later_nanoseconds > nanoseconds * 5 / 2, "{later_nanoseconds} ns");
     }
 }

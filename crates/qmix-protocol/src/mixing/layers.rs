@@ -1,16 +1,19 @@
 //! The computations of the layers, which run as jobs.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use qmix_crypto::packet::{PacketSize, SelectorRanges, start_peeler};
 use qmix_crypto::{
-    BUCKET_ENTRY_BYTES, LayerLayout, LayerSecret, gather_chunks, get_entry_bucket, sort_packets,
+    BUCKET_ENTRY_BYTES, LayerLayout, LayerSecret, Peeler, gather_chunks, get_entry_bucket,
+    sort_packets,
 };
 
 use crate::blob::{Blob, CHUNK_PACKET_COUNT};
 use crate::config::MemberConfig;
 use crate::fragment::{ErasureCode, Fragment, encode_chunk};
 use crate::ids::MemberIndex;
-use crate::job::RunResult;
+use crate::job::{LayerResult, Work};
 use crate::packet_format::PacketFormat;
 use crate::replies::REPLY_BUCKET;
 
@@ -43,39 +46,97 @@ impl LayerMode {
     }
 }
 
-/// Takes `packets` through the layers of `secrets`, and encodes each step while it is in cache.
-pub fn compute_run(
+/// A member's consecutive layers on one slice.
+pub struct Run {
     layout: LayerLayout,
     own_index: MemberIndex,
     mode: LayerMode,
-    secrets: &[LayerSecret],
-    packets: &[Bytes],
-) -> RunResult {
-    let mut peeler = match mode {
-        LayerMode::Tagged { envelope_count } => {
-            let length = layout.get_peeled_length(envelope_count, secrets[0].layer());
-            qmix_crypto::format1::start_peeler(secrets, packets, length)
+    remaining_layers: Range<usize>,
+    packet_count: usize,
+    state: RunState,
+}
+
+enum RunState {
+    Unstarted { secrets: Vec<LayerSecret>, packets: Vec<Bytes> },
+    Started(Peeler),
+}
+
+impl Run {
+    /// `secrets` must not be empty.
+    pub fn new(
+        layout: LayerLayout,
+        own_index: MemberIndex,
+        mode: LayerMode,
+        secrets: Vec<LayerSecret>,
+        packets: Vec<Bytes>,
+    ) -> Self {
+        let remaining_layers = secrets[0].layer()..secrets[0].layer() + secrets.len();
+        let packet_count = count_bytes(&packets) / mode.get_packet_size().mixed_length();
+        let state = RunState::Unstarted { secrets, packets };
+        Self { layout, own_index, mode, remaining_layers, packet_count, state }
+    }
+
+    pub fn get_next_layer(&self) -> usize {
+        self.remaining_layers.start
+    }
+
+    /// Returns the work of the next layer.
+    pub fn get_work(&self) -> Work {
+        let is_exit = matches!(
+            self.mode,
+            LayerMode::Tagged { envelope_count: 1 }
+                | LayerMode::WideBlock { exit_bucket_count: Some(_), .. }
+        );
+        let is_decoding = is_exit && self.get_next_layer() + 1 == self.layout.layer_count();
+        Work {
+            peeled_packet_count: self.packet_count,
+            decoded_packet_count: if is_decoding { self.packet_count } else { 0 },
+            byte_count: self.packet_count * self.mode.get_packet_size().mixed_length(),
+            ..Work::default()
         }
-        LayerMode::WideBlock { size, exit_bucket_count } => {
-            start_peeler(secrets, packets, exit_bucket_count.map(SelectorRanges::new), size)
-        }
-    };
-    let mut result = RunResult::default();
-    for step in secrets.iter().map(|secret| secret.layer() + 1) {
+    }
+
+    /// Removes the next layer and encodes the step after it. Returns the run too, unless it has ended.
+    pub fn compute_layer(self) -> (LayerResult, Option<Self>) {
+        let Self { layout, own_index, mode, packet_count, .. } = self;
+        let peeler = match (self.state, mode) {
+            (RunState::Started(mut peeler), _) => {
+                peeler.peel_layer();
+                peeler
+            }
+            (RunState::Unstarted { secrets, packets }, LayerMode::Tagged { envelope_count }) => {
+                let length = layout.get_peeled_length(envelope_count, secrets[0].layer());
+                qmix_crypto::format1::start_peeler(&secrets, &packets, length)
+            }
+            (
+                RunState::Unstarted { secrets, packets },
+                LayerMode::WideBlock { size, exit_bucket_count },
+            ) => start_peeler(&secrets, &packets, exit_bucket_count.map(SelectorRanges::new), size),
+        };
+        let step = self.remaining_layers.start + 1;
         if step == layout.layer_count() {
-            result.output = Some(peeler.finish(|packets| packets.concat()).into());
-            break;
+            let output = Some(peeler.finish(|packets| packets.concat()).into());
+            return (LayerResult { packet_count, output, ..LayerResult::default() }, None);
         }
         let code = ErasureCode::for_step(layout, step);
         // A coded shard then has the size of an output chunk, and needs no padding.
         let chunk_packet_count =
             code.required_shard_count * mode.get_packet_size().scale_count(CHUNK_PACKET_COUNT);
-        let encoded_chunks = peeler.visit_chunks_and_peel(chunk_packet_count, |chunk| {
-            encode_chunk(code, chunk, own_index)
-        });
-        result.fragments.push((step as u8, Fragment::from_iter(encoded_chunks)));
+        let encoded_chunks =
+            peeler.visit_chunks(chunk_packet_count, |chunk| encode_chunk(code, chunk, own_index));
+        let fragment = Some((step as u8, Fragment::from_iter(encoded_chunks)));
+        let remaining_layers = step..self.remaining_layers.end;
+        let is_continued = !remaining_layers.is_empty();
+        let run = Self { remaining_layers, state: RunState::Started(peeler), ..self };
+        (
+            LayerResult { packet_count, fragment, output: None, is_continued },
+            is_continued.then_some(run),
+        )
     }
-    result
+}
+
+pub fn count_bytes(packets: &[Bytes]) -> usize {
+    packets.iter().map(Bytes::len).sum()
 }
 
 /// Returns the group's output, which is the packets of all slices sorted as byte strings, and their

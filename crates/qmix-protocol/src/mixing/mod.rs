@@ -16,10 +16,10 @@ use bytes::Bytes;
 use qmix_crypto::Digest;
 
 pub use history::History;
-pub use layers::{LayerMode, compute_run};
+pub use layers::{LayerMode, Run};
 pub use slices::cut_slices;
 
-pub use crate::job::{MixingOutput as JobOutput, RunResult};
+pub use crate::job::MixingOutput as JobOutput;
 pub use crate::message::attestation::{Attestation, OutputSummary};
 
 use crate::blob::{Blob, BlobId};
@@ -133,7 +133,7 @@ impl Mixer {
             }
             JobOutput::Peeled { batch: number, slice, result } => {
                 let Some(batch) = self.batches.get_mut(&number) else { return };
-                for (step, fragment) in result.fragments {
+                if let Some((step, fragment)) = result.fragment {
                     let object = ObjectId::Batch(number, Part::Step { step, slice });
                     transfers.push_fragment(context, object, fragment);
                 }

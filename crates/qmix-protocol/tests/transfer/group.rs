@@ -76,7 +76,7 @@ pub struct Node {
 
 impl Node {
     fn run_job(&mut self, job: Job) {
-        let JobOutput::Transfer(output) = (job.function)(&EmptyDisk) else {
+        let JobOutput::Transfer(output) = (job.function)(&EmptyDisk).0 else {
             panic!("the job belongs to another module")
         };
         let decoded = self.transfers.handle_job(&mut self.context, output);

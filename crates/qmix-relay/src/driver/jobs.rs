@@ -44,14 +44,19 @@ pub struct JobState {
     running_counts: [usize; CLASSES.len()],
 }
 
+impl JobState {
+    fn queue_jobs(&mut self, jobs: impl IntoIterator<Item = Job>) {
+        for job in jobs {
+            self.waiting.insert((job.priority, self.next_sequence_number), job);
+            self.next_sequence_number += 1;
+        }
+    }
+}
+
 impl JobScheduler {
     pub fn submit_jobs(self: &Arc<Self>, jobs: Vec<Job>) {
         let mut state = self.state.lock();
-        for job in jobs {
-            let key = (job.priority, state.next_sequence_number);
-            state.next_sequence_number += 1;
-            state.waiting.insert(key, job);
-        }
+        state.queue_jobs(jobs);
         self.start_jobs(&mut state);
     }
 
@@ -82,9 +87,10 @@ impl JobScheduler {
     fn run_slot(&self, class_index: usize, mut job: Job) {
         loop {
             let (reader, disk) = (self.blobs.create_reader(), &self.services.disk);
-            let output = (job.function)(&TimedReader { reader, disk });
+            let (output, continuation) = (job.function)(&TimedReader { reader, disk });
             self.inputs.push_local(Input::JobFinished(output));
             let mut state = self.state.lock();
+            state.queue_jobs(continuation);
             let Some(next_job) = self.take_job(&mut state, class_index) else {
                 state.running_counts[class_index] -= 1;
                 return;

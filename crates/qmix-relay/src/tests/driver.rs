@@ -43,11 +43,14 @@ fn load_state(network: &Network) -> DiskState {
 }
 
 fn build_job(priority: u64, function: impl FnOnce() + Send + 'static) -> Action {
-    let function = Box::new(move |_: &dyn BlobReader| -> JobOutput {
+    Action::RunJob(Job::new(priority, Default::default(), move |_| {
         function();
-        mixing::JobOutput::Archived { epoch: Epoch(priority), hashes: Blob::default() }.into()
-    });
-    Action::RunJob(Job { priority, work: Default::default(), function })
+        build_job_output(priority)
+    }))
+}
+
+fn build_job_output(number: u64) -> JobOutput {
+    mixing::JobOutput::Archived { epoch: Epoch(number), hashes: Blob::default() }.into()
 }
 
 async fn submit_refused_packet(member: &MemberHandle) -> RefusalReason {
@@ -188,6 +191,23 @@ async fn jobs_start_by_priority_and_background_jobs_do_not_starve() {
     );
     let count_outputs = || probe.count_inputs(|input| matches!(input, Input::JobFinished(_)));
     wait_until("all jobs", || count_outputs() == slot_count + 4).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn output_of_a_job_arrives_while_its_continuation_runs() {
+    let network = Network::new();
+    let (_relay, probe) = network.start_relay(0).await;
+    let (release_sender, release_receiver) = std::sync::mpsc::channel::<()>();
+    let continuation = Job::new(2, Default::default(), move |_| {
+        release_receiver.recv().unwrap_err();
+        build_job_output(2)
+    });
+    let function = Box::new(|_: &dyn BlobReader| (build_job_output(1), Some(continuation)));
+    probe.queue_poll([Action::RunJob(Job { priority: 1, work: Default::default(), function })]);
+    let count_outputs = || probe.count_inputs(|input| matches!(input, Input::JobFinished(_)));
+    wait_until("the first output", || count_outputs() == 1).await;
+    drop(release_sender);
+    wait_until("the continuation's output", || count_outputs() == 2).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -431,7 +451,7 @@ async fn member_with_a_hung_archive_read_refuses_tips() {
         let byte_count = reader.get_blob_length(id).ok();
         repair::JobOutput::ArchiveVerified { epoch: Epoch(0), byte_count }.into()
     });
-    let job = Job { priority: Job::BACKGROUND, work: Default::default(), function };
+    let job = Job::new(Job::BACKGROUND, Default::default(), function);
     let member = relay.get_handle().get_member(CascadeId(0)).unwrap();
     verify_hung_read(&path, &member, || probe.queue_poll([Action::RunJob(job)])).await;
 }

@@ -5,6 +5,7 @@
 
 use std::any::Any;
 use std::cell::Cell;
+use std::sync::Arc;
 
 use super::comb::{CombShape, select_entry};
 use super::edwards::{Addend, lift_points};
@@ -42,10 +43,11 @@ pub(super) fn start_chain<V: FieldVector>(
     Box::new(CombChain::<V, _>::new(backend, elements, layer_scalar, shape))
 }
 
+#[derive(Clone)]
 struct CombChain<V: FieldVector, const TOOTH_COUNT: usize> {
     exchanges: Exchanges,
     shape: CombShape<TOOTH_COUNT>,
-    tables: Vec<Addend<V>>,
+    tables: Arc<Vec<Addend<V>>>,
     /// For each vector, the scalars that take the table's points to the current elements.
     products: Vec<ScalarVector<V>>,
     /// The packets whose first element has no Edwards point, and the chain that handles them.
@@ -71,7 +73,7 @@ impl<V: FieldVector, const TOOTH_COUNT: usize> CombChain<V, TOOTH_COUNT> {
         let mut chain = Self {
             exchanges: Exchanges { elements: elements.into(), shared_secrets: Vec::new().into() },
             shape,
-            tables,
+            tables: Arc::new(tables),
             products: vec![ScalarVector::get_cofactor_inverse(); points.len()],
             unlifted_indices,
             unlifted_chain: DirectChain::new(backend, unlifted_elements, layer_scalar),
@@ -127,6 +129,10 @@ impl<V: FieldVector, const TOOTH_COUNT: usize> CombChain<V, TOOTH_COUNT> {
 }
 
 impl<V: FieldVector, const TOOTH_COUNT: usize> PeelingChain for CombChain<V, TOOTH_COUNT> {
+    fn clone_chain(&self) -> Box<dyn PeelingChain> {
+        Box::new(self.clone())
+    }
+
     fn get_exchanges(&self) -> &Exchanges {
         &self.exchanges
     }
@@ -144,7 +150,9 @@ impl<V: FieldVector, const TOOTH_COUNT: usize> PeelingChain for CombChain<V, TOO
 
 impl<V: FieldVector, const TOOTH_COUNT: usize> Drop for CombChain<V, TOOTH_COUNT> {
     fn drop(&mut self) {
-        SPARE_TABLES.set(Some(Box::new(std::mem::take(&mut self.tables))));
+        if let Some(tables) = Arc::get_mut(&mut self.tables) {
+            SPARE_TABLES.set(Some(Box::new(std::mem::take(tables))));
+        }
     }
 }
 

@@ -595,7 +595,7 @@ impl Group {
                     disk.blobs.remove(&id);
                 }
                 Action::RunJob(job) => {
-                    if let driver::JobOutput::Entry(output) = (job.function)(&NoBlobs) {
+                    if let driver::JobOutput::Entry(output) = (job.function)(&NoBlobs).0 {
                         entry.handle_job(context, output);
                     }
                 }
