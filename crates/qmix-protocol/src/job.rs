@@ -37,7 +37,7 @@ type JobFunction = dyn FnOnce(&dyn BlobReader) -> (JobOutput, Option<Job>) + Sen
 /// The size of a job, from which a simulated driver derives its duration.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Work {
-    /// The number of packets times the number of layers that they pass.
+    /// The job's share, by time, of its run's number of packets times its number of layers.
     pub peeled_packet_count: usize,
     /// The packets whose signatures are verified.
     pub verified_packet_count: usize,

@@ -46,11 +46,15 @@ impl LayerMode {
     }
 }
 
+/// The tables that a run's first layer builds cost as much as this many later layers.
+const TABLE_LAYER_COUNT: usize = 2;
+
 /// A member's consecutive layers on one slice.
 pub struct Run {
     layout: LayerLayout,
     own_index: MemberIndex,
     mode: LayerMode,
+    layer_count: usize,
     remaining_layers: Range<usize>,
     packet_count: usize,
     state: RunState,
@@ -70,10 +74,11 @@ impl Run {
         secrets: Vec<LayerSecret>,
         packets: Vec<Bytes>,
     ) -> Self {
-        let remaining_layers = secrets[0].layer()..secrets[0].layer() + secrets.len();
+        let (first_layer, layer_count) = (secrets[0].layer(), secrets.len());
+        let remaining_layers = first_layer..first_layer + layer_count;
         let packet_count = count_bytes(&packets) / mode.get_packet_size().mixed_length();
         let state = RunState::Unstarted { secrets, packets };
-        Self { layout, own_index, mode, remaining_layers, packet_count, state }
+        Self { layout, own_index, mode, layer_count, remaining_layers, packet_count, state }
     }
 
     pub fn get_next_layer(&self) -> usize {
@@ -88,8 +93,13 @@ impl Run {
                 | LayerMode::WideBlock { exit_bucket_count: Some(_), .. }
         );
         let is_decoding = is_exit && self.get_next_layer() + 1 == self.layout.layer_count();
+        let run_count = self.packet_count * self.layer_count;
+        let later_count = run_count / (self.layer_count + TABLE_LAYER_COUNT);
         Work {
-            peeled_packet_count: self.packet_count,
+            peeled_packet_count: match self.state {
+                RunState::Unstarted { .. } => run_count - later_count * (self.layer_count - 1),
+                RunState::Started(_) => later_count,
+            },
             decoded_packet_count: if is_decoding { self.packet_count } else { 0 },
             byte_count: self.packet_count * self.mode.get_packet_size().mixed_length(),
             ..Work::default()
