@@ -14,7 +14,7 @@ or resumes late delays each of those. On a shared machine with 32 pool threads a
 | The whole job on one thread | Rejected on paper: a run takes 35 ms with IFMA and 75 ms without, about twelve times in sequence in each group. |
 | All layers of a packet in one task, then all sorts and hashes | Rejected on paper. It has no serial part, but writes and erases one buffer for each layer. |
 | **Shared key exchanges, and the other passes on the job's thread** | Chosen. The key exchanges are 70 to 85% of a run, and depend on no sort. |
-| Send each step as soon as its layer is done | Not built. It saves about a quarter of the computing on the path, and needs a job for each layer, with 4 MB of tables kept between them. |
+| Send each step as soon as its layer is done | [Built later](slice-pipeline.md), and it saved half. The estimate was that it saves about a quarter of the computing on the path, and needs a job for each layer, with 4 MB of tables kept between them. |
 | Lower the priority of the computing threads | Not built. A link thread needs less than its fair share, so it already waits only for one time slice. Mixing would lose to every other program on the machine. |
 
 The job's thread starts on the blocks of 64 packets at once, and pool threads take blocks from when they wake. A block is a pure function, so the job repeats one

@@ -24,11 +24,11 @@ With 1 core nothing is refused. With 0.6 cores and two stalling members per grou
 
 **Still open.** A processor that slows down after a receipt delays that tip, which no admission rule can prevent. The
 limit is also at least 400 tips/s, because a small job's time is mostly scheduling delay, and a busy machine would refuse
-small loads. With 0.4 cores and two stalling members, tips then take 33 s.
+small loads. With 0.4 cores and two stalling members, tips then took 33 s, until [each layer became a job](../slice-pipeline.md).
 
 **Cost.** Slow or shared processors admit less, and are half idle. `qmix relay check`
 [requires the same](check-passed-processors-that-limit-tips.md). Heartbeats have two more fields.
 
 **Tests.** `saturated_processors_make_no_saved_tip_late`, `entry_group_learns_of_more_than_f_slow_processors_in_any_group`,
-`entry_group_whose_mixing_falls_behind_refuses_before_a_batch_is_late`, and for the remainder
-`known_issue_saturated_processors_and_two_stalling_members_make_saved_tips_late`.
+`entry_group_whose_mixing_falls_behind_refuses_before_a_batch_is_late`, and
+`saturated_processors_and_two_stalling_members_make_no_saved_tip_late`.

@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
-use std::sync::LazyLock;
 
 use qmix_crypto::LayerLayout;
 use qmix_lab::history::{Event, HistoryWriter, read_history};
@@ -166,10 +165,6 @@ fn assert_90_percent_of_the_lowest_limit_saved(report: &Report) {
     assert!(report.tips.saved >= 360 * 45, "fewer tips are saved than the limit admits: {report}");
 }
 
-/// Each source that a cheating gateway leaves without an answer keeps posting to the honest ones.
-static SATURATED_STALL_RUN: LazyLock<Report> =
-    LazyLock::new(|| run_saturated_cascade(&format_fault("stall", "[2, 5]", "at_seconds = 0")));
-
 #[test]
 fn saturated_processors_make_no_saved_tip_late() {
     let report = run_saturated_cascade("");
@@ -178,14 +173,10 @@ fn saturated_processors_make_no_saved_tip_late() {
     assert!(has_alarm(&report, "have a slow processor"));
 }
 
+/// Each source that a cheating gateway leaves without an answer keeps posting to the honest ones.
 #[test]
-#[should_panic(expected = "a tip is late even at the lowest limit")]
-fn known_issue_saturated_processors_and_two_stalling_members_make_saved_tips_late() {
-    let report = &*SATURATED_STALL_RUN;
-    assert!(report.passed, "a tip is late even at the lowest limit: {report}");
-}
-
-#[test]
-fn saturated_processors_and_two_stalling_members_save_what_the_limit_admits() {
-    assert_90_percent_of_the_lowest_limit_saved(&SATURATED_STALL_RUN);
+fn saturated_processors_and_two_stalling_members_make_no_saved_tip_late() {
+    let report = run_saturated_cascade(&format_fault("stall", "[2, 5]", "at_seconds = 0"));
+    assert!(report.passed, "{report}");
+    assert_90_percent_of_the_lowest_limit_saved(&report);
 }
