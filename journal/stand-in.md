@@ -194,3 +194,8 @@ The limits are for the median, with instant machines and unlimited bandwidth. Th
 
 Do the [steeper opening](steep-rise.md) and the new order of mixing jobs remove the late tips of the rise and the peak, at the full run's slope? Does the generator now keep its newsrooms
 healthy past the network's limit? The machines are those of the second rehearsal, with two more for clients and a larger one for the busiest source.
+
+## The full run
+
+The third rehearsal passed, and nothing broke at its share of 60,000 packets/s. Does the same hold with 48 cascades, where 46 open at once, each newsroom reads 48 cascades, and
+some of 504 machines are far slower than the rest? What breaks at 80,000 packets/s, which is past the admitted rate? All phases now have real sources.
