@@ -56,6 +56,12 @@ With 48 cascades, the aftershock and the calm passed under three attacks, in 15 
 lost, 0.2 s later, to another with the same sequence number, and the model had already begun the deactivation. Votes split like that when a closing cascade leaves about 10 s after the previous change. The load was
 too low for either forecast to open anything, so by reading this race is older than the long forecast. It is not fixed.
 
+## Between machines (d4dddc27)
+
+One run of 12 cascades had the full slope, up to 5,000 tips/s. The set had 10 cascades after 4.2 s and all 12 after 4.7 s, and the first two cascades' largest batches of the rise had 2,677 and 3,223 tips. The model gives 4.9 s and 3,300.
+No tip was late, and the slowest of the rise took 22.8 s. **That time is not this change's own gain:** the build also mixes differently, and a batch computed for 0.33 s instead of 1.49 s. No cascade was slow enough
+to shed more than a few sources, so the new shedding has not been measured with real relays.
+
 ## Shedding
 
 It now starts at 250 packets per batch, whatever the stated rate. In the timed simulator with half a core per member, two silent members and a slower exit member, the slowest tip from its submission took:
