@@ -198,4 +198,4 @@ healthy past the network's limit? The machines are those of the second rehearsal
 ## The full run
 
 The third rehearsal passed, and nothing broke at its share of 60,000 packets/s. Does the same hold with 48 cascades, where 46 open at once, each newsroom reads 48 cascades, and
-some of 504 machines are far slower than the rest? What breaks at 80,000 packets/s, which is past the admitted rate? All phases now have real sources.
+some of 504 machines are far slower than the rest? What breaks at 100,000 packets/s, which is past the admitted rate? All phases now have real sources.
