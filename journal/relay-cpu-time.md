@@ -194,3 +194,15 @@ A layer cipher of our own on VAES would save 2 to 3% on paper, for more `unsafe`
 |---|---|---|
 | 1 | 34, 27 | 0.75, 0.74 |
 | 20 | 48, 40 | 3.11, 3.15 |
+
+## The release
+
+**The target of 60% is missed, by more than before: 79 to 81%.** The scenario was written again from the method above, with links of 50 to 300 ms. Relay ms per tip, in alternating runs:
+
+| Build | Run 1 | Run 2, with a busier host | Run 3 | Median tip, s |
+|---|---|---|---|---|
+| 0.4 | 18.6 | 19.7 | 18.1 | 14.5, 15.7, 14.3 |
+| 34aa1f4e without [one job for each layer](slice-pipeline.md) | 14.3 | 14.0 | 14.5 | 12.6, 12.6, 12.8 |
+| 34aa1f4e | 14.7 | 15.5 | 14.8 | 12.0, 12.1, 11.9 |
+
+The new builds take about as long as c4debc32 did. Most of the change in the ratio comes from 0.4, which took 9% less than in the second round, for an unknown reason.

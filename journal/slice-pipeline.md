@@ -57,3 +57,32 @@ Presumably one job cannot use three cores during its serial passes, and the pool
 
 The timed simulator runs the same jobs, and charges a run's first layer as three later ones. With 0.4 cores and two stalling members, its slowest tip took 34 s from the receipt, and now takes 25.4 to 27.7 s in six seeds.
 That was a known issue, and is now an ordinary test.
+
+## Cost
+
+With 13 threads in each relay and 1,000 tips/s, [three alternating runs](relay-cpu-time.md#the-release) took 2, 3 and 10% more processor time, the last with a busy host. The median tip fell from 12.7 to 12.0 s.
+Each layer now wakes the pool and reads the tables from memory again, but no profile separates those. The cost was not measured with IFMA, or above 1,000 tips/s.
+
+## Between machines
+
+In the next rehearsal, the batches up to the site's loss computed for 0.3 s and waited 1.0 s for cores, and the slowest tip took 22.8 s. That is not this change's own gain. The figures cover other phases, the reserves open sooner, and
+the relays used a third less processor time, so those machines were faster.
+
+## What stands in the way
+
+At 800 tips/s without contention, a batch now takes 10.9 s: 6.7 s of link delay, 1.7 s waiting for links, 0.9 s computing and 1.4 s waiting for a core. The relays' 21 cores are half busy.
+
+| Share of that busy time, in one profile | % |
+|---|---|
+| The vector kernel, which is [near its limit](relay-cpu-time.md#the-kernel) | At least 36 |
+| Link threads | 20 |
+| The member's thread | 5 |
+| Layer cipher and BLAKE3 | At least 4 |
+| Copies and zeroing outside the link threads | At least 3 |
+| The rest, in which no function has over 1.2% | At most 32 |
+
+| Not built | Reason |
+|---|---|
+| Leaving the second layer's shared secret out of the first layer's job | It would shorten that job by a seventh on paper, about 0.3 s of a contended batch, for one more inversion. |
+| Pairing exit relays with each other, and entry relays with middle ones | At the peak the median entry, middle and exit relay used 0.55, 0.34 and 0.48 cores. The heaviest pair would lose 7%, and the others gain load. |
+| A lower scheduling priority for a run's later layers | A thread cannot raise its priority again without a privilege, so it takes a second pool. |
