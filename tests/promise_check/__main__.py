@@ -10,37 +10,54 @@ import random
 import shutil
 import sys
 import tempfile
+from contextlib import ExitStack
 from dataclasses import asdict
 from pathlib import Path
 
-from . import checks
+from . import checks, reserve_checks
+from .browsers import run_browsers
 from .buckets import download_buckets
 from .cheaters import run_attacks
-from .clients import MAILBOX_WEIGHTS, Clients
+from .clients import MAILBOX_WEIGHTS, Clients, generate_long_body
 from .faults import FaultSchedule
-from .history import History
+from .history import History, ReserveHistory
 from .links import MTU_BYTES, count_datagrams, create_links
-from .network import Network, start_network, wait_until, write_specification
+from .network import Network, Topology, start_network, wait_until, write_specification
 from .replies import run_conversations
+from .reserve import ReserveSchedule
 from .summary import print_summary
 
 DRAIN_TIMEOUT_SECONDS = 180
+LONG_TIP_RATE = 0.3
 MAX_PRINTED_VIOLATION_COUNT = 20
 
 
 def is_drained(history: History) -> bool:
     saved = {item.tip_id for item in history.submissions if item.receipt_time is not None}
-    return saved <= {delivery.tip_id for delivery in list(history.fetched)}
+    fetched, bodies = list(history.fetched), {tip.body for tip in history.page_tips}
+    return saved <= {item.tip_id for item in fetched} and bodies <= {item.body for item in fetched}
 
 
-def record_history(network: Network, seed: int, rate: float, lab_binary: Path | None) -> History:
+def record_history(
+    network: Network, topology: Topology, seed: int, rate: float, lab_binary: Path | None
+) -> History:
     history = History()
     clients = Clients(network, history)
     schedule = FaultSchedule(network, history, random.Random(seed))
-    with run_conversations(network, history, seed), clients.run_newsrooms():
-        with clients.run_sources(random.Random(seed), rate):
+    if topology.reserve_count:
+        large_cascades = range(topology.standard_count, len(network.cascade_groups))
+        history.reserve = ReserveHistory(list(range(topology.active_count)), list(large_cascades))
+    with ExitStack() as readers, run_conversations(network, history, seed), clients.run_newsrooms():
+        with ExitStack() as sources:
+            sources.enter_context(clients.run_sources(random.Random(seed), rate))
+            if topology.large_count:
+                rng = random.Random(f"{seed} long")
+                sources.enter_context(clients.run_sources(rng, LONG_TIP_RATE, generate_long_body))
             try:
-                if lab_binary is None:
+                if history.reserve and lab_binary:
+                    sources.callback(readers.enter_context(run_browsers(network, history, seed)))
+                    ReserveSchedule(schedule, clients, history.reserve).run_phases(lab_binary)
+                elif lab_binary is None:
                     schedule.run_faults()
                 else:
                     run_attacks(schedule, lab_binary)
@@ -79,7 +96,22 @@ def parse_arguments() -> argparse.Namespace:
         default=0,
         help=f"the share of lost datagrams between relays; above 0, the MTU is {MTU_BYTES}",
     )
+    parser.add_argument(
+        "--reserve-cascades",
+        type=int,
+        default=0,
+        help="selects surges and failovers, with crashes, cheaters and browsers; needs --cheaters",
+    )
+    parser.add_argument("--active-cascades", type=int, choices=[1, 2], default=1)
+    parser.add_argument("--large-packets", action="store_true", help="adds such a cascade")
     arguments = parser.parse_args()
+    if arguments.reserve_cascades:
+        if arguments.cheaters is None:
+            parser.error("--reserve-cascades needs --cheaters")
+        if arguments.active_cascades + arguments.reserve_cascades not in (3, 4):
+            parser.error("--active-cascades and --reserve-cascades must add up to 3 or 4")
+    elif arguments.active_cascades > 1 or arguments.large_packets:
+        parser.error("--active-cascades 2 and --large-packets need --reserve-cascades")
     if not 0 <= arguments.loss_percent < 100:
         parser.error(f"--loss-percent {arguments.loss_percent} must be at least 0 and below 100")
     if arguments.seed < 0:
@@ -94,14 +126,23 @@ def main() -> int:
     # A build may replace the executable between two restarts of a relay.
     binary = Path(shutil.copy(arguments.binary, path / "qmix"))
     network_path = path / "network"
-    write_specification(network_path, arguments.seed, arguments.delay_ms, arguments.bandwidth_mbit)
+    lab_binary = arguments.cheaters and Path(shutil.copy(arguments.cheaters, path / "qmix-lab"))
+    topology = Topology(
+        arguments.active_cascades, arguments.reserve_cascades, int(arguments.large_packets)
+    )
+    write_specification(
+        network_path, arguments.seed, arguments.delay_ms, arguments.bandwidth_mbit, topology
+    )
     with start_network(binary, network_path) as network:
-        history = record_history(network, arguments.seed, arguments.rate, arguments.cheaters)
+        history = record_history(network, topology, arguments.seed, arguments.rate, lab_binary)
     if arguments.loss_percent > 0:
         history.datagrams = count_datagrams(arguments.loss_percent)
     print_summary(history)
     wrong_results = checks.find_wrong_results(history)
     missed_bounds = checks.find_missed_bounds(history)
+    if history.reserve is not None:
+        wrong_results += reserve_checks.find_wrong_results(history, history.reserve)
+        missed_bounds += reserve_checks.find_missed_bounds(history, history.reserve)
     for label, violations in ("wrong results", wrong_results), ("missed bounds", missed_bounds):
         print(f"{label}: {len(violations)}", *violations[:MAX_PRINTED_VIOLATION_COUNT], sep="\n  ")
     if wrong_results or missed_bounds:

@@ -13,10 +13,13 @@ from .faults import FaultSchedule
 from .network import Relay
 
 ATTACKS = [
+    "break_joins",
     "censor",
     "corrupt_mailbox",
     "equivocate",
     "false_timeout",
+    "feign_fast",
+    "feign_slow",
     "flood",
     "replay",
     "silent",
@@ -92,6 +95,10 @@ def run_attacks(schedule: FaultSchedule, lab_binary: Path) -> None:
         name = "tamper, equivocate and kill every honest member"
         schedule.run_outage(name, schedule.honest_relays)
         time.sleep(FINAL_LOAD_SECONDS)
+    record_actions(schedule, cheaters)
+
+
+def record_actions(schedule: FaultSchedule, cheaters: list[Cheater]) -> None:
     counts = sum((cheater.count_actions() for cheater in cheaters), Counter[str]())
     schedule.record_step(f"actions of the cheaters: {dict(counts)}")
     schedule.history.errors += [f"{kind} never acted" for kind in ATTACKS if counts[kind] == 0]

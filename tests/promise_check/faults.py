@@ -64,6 +64,8 @@ class FaultSchedule:
         relays: list[Relay],
         is_pause: bool = False,
         damaged_pairs: Sequence[list[Relay]] = (),
+        cascade: int = 0,
+        seconds: float = OUTAGE_SECONDS,
     ) -> None:
         """Of each of damaged_pairs, one returns with an empty disk and one with its snapshot."""
         time.sleep(self.rng.uniform(3, 6))
@@ -71,8 +73,8 @@ class FaultSchedule:
         start_time = time.monotonic()
         for relay in relays:
             relay.send_signal(signal.SIGSTOP if is_pause else signal.SIGKILL)
-        time.sleep(OUTAGE_SECONDS)
-        outage = Outage(name, start_time, time.monotonic(), float("inf"))
+        time.sleep(seconds)
+        outage = Outage(name, start_time, time.monotonic(), float("inf"), cascade)
         self.history.outages.append(outage)
         for first, second in damaged_pairs:
             first.kill_process()

@@ -11,11 +11,15 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 from qmix_source import load_directory
 from qmix_source.directory import Relay as RelayDescriptor
 
 MAILBOX_COUNT = 64
+LARGE_PACKET_BYTES = 20_480
+# Packets per second. With the default rate, one process per tip could not open a cascade.
+RESERVE_ADMISSION_RATE = 40
 POLL_INTERVAL_SECONDS = 0.2
 SPECIFICATION = """
 format_version = 1
@@ -23,14 +27,16 @@ first_port = 7000
 
 [spec]
 seed = "{seed}"
-cascade_count = 1
+cascade_count = {cascade_count}
+reserve_count = {reserve_count}
+large_packet_bytes = {large_packet_bytes}
 group_count = 3
 group_size = 7
 mailbox_count = {mailbox_count}
 bandwidth_mbit = {bandwidth_mbit}
 links = {{ delay_ms = [{delay_ms}], bandwidth_mbit = {bandwidth_mbit} }}
 # Replies are published when an epoch ends. The default of 600 s is longer than a run.
-parameters = {{ epoch_seconds = 40 }}
+parameters = {{ epoch_seconds = 40{rate_parameter} }}
 """
 
 
@@ -42,6 +48,19 @@ def wait_until(predicate: Callable[[], bool], timeout_seconds: float) -> bool:
             return False
         time.sleep(POLL_INTERVAL_SECONDS)
     return True
+
+
+@dataclass(frozen=True)
+class Topology:
+    """The cascades have this order."""
+
+    active_count: int = 1
+    reserve_count: int = 0
+    large_count: int = 0
+
+    @property
+    def standard_count(self) -> int:
+        return self.active_count + self.reserve_count
 
 
 @dataclass
@@ -103,28 +122,33 @@ class Network:
         self.binary, self.path, self.config = binary, path, path / "client.toml"
         self.directory = load_directory(self.config)
         self.cascade = self.directory.cascades[0]
-        self.groups: list[list[Relay]] = [[] for _ in self.cascade.groups]
+        self.cascade_groups: list[list[list[Relay]]] = [
+            [[] for _ in cascade.groups] for cascade in self.directory.cascades
+        ]
+        self.groups = self.cascade_groups[0]
         for item in json.loads((path / "devnet.json").read_text())["relays"]:
-            group, member = item["group"], item["member"]
+            cascade, group, member = item["cascade"], item["group"], item["member"]
             paths = (Path(item[key]) for key in ("config", "data_directory", "log"))
             config, data_directory, log = paths
-            descriptor = self.cascade.groups[group].members[member]
-            name = f"relay {group}-{member}"
+            descriptor = self.directory.cascades[cascade].groups[group].members[member]
+            name = f"relay-{cascade}-{group}-{member}"
             pidfd = os.pidfd_open(item["pid"])
             relay = Relay(binary, name, descriptor, config, data_directory, log, pidfd)
-            self.groups[group].append(relay)
+            self.cascade_groups[cascade][group].append(relay)
 
     def list_relays(self) -> list[Relay]:
-        return [relay for group in self.groups for relay in group]
+        return [relay for groups in self.cascade_groups for group in groups for relay in group]
 
     def get_key_path(self, mailbox: str) -> Path:
         return self.path / f"mailboxes/{mailbox}.key"
 
+    def request_status(self) -> Any:
+        arguments: list[str | Path] = [self.binary, "status", "--config", self.config, "--json"]
+        return json.loads(subprocess.run(arguments, capture_output=True).stdout)
+
     def list_problem_kinds(self, relays: list[Relay]) -> set[str]:
         """Returns the kinds of problem that `qmix status` reports for any of relays."""
-        arguments: list[str | Path] = [self.binary, "status", "--config", self.config, "--json"]
-        report = json.loads(subprocess.run(arguments, capture_output=True).stdout)
-        groups = report["cascades"][0]["groups"]
+        groups = (group for item in self.request_status()["cascades"] for group in item["groups"])
         members = (member for group in groups for member in group["members"])
         return {
             problem["kind"]
@@ -134,12 +158,20 @@ class Network:
         }
 
 
-def write_specification(path: Path, seed: int, delay_ms: str, bandwidth_mbit: int) -> None:
+def write_specification(
+    path: Path, seed: int, delay_ms: str, bandwidth_mbit: int, topology: Topology
+) -> None:
     """Makes the directory state bandwidth_mbit for every relay, and limits their links to it.
     The ports are fixed, so the network needs its own network namespace."""
     path.mkdir()
     text = SPECIFICATION.format(
         seed=f"{seed:064x}",
+        cascade_count=topology.standard_count,
+        reserve_count=topology.reserve_count,
+        large_packet_bytes=[LARGE_PACKET_BYTES] * topology.large_count,
+        rate_parameter=f", admission_rate = {RESERVE_ADMISSION_RATE}"
+        if topology.reserve_count
+        else "",
         mailbox_count=MAILBOX_COUNT,
         delay_ms=delay_ms.replace("-", ", "),
         bandwidth_mbit=bandwidth_mbit,

@@ -6,21 +6,24 @@ import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from dataclasses import replace
+from functools import partial
 from itertools import cycle
 from pathlib import Path
 from threading import Event
 
-from .clients import OUTAGE_ERRORS
+from .clients import OUTAGE_ERRORS, run_threads
 from .history import EXIT_REFUSED, Conversation, History
 from .network import Network, wait_until
 
 # Separate from the mailboxes whose tips are timed, because `fetch` also waits for its replies.
 MAILBOXES = ["newsroom-36", "newsroom-45", "newsroom-54", "newsroom-63"]
-THREAD_COUNT = 4
-REPLY_QUOTA = 16
+THREAD_COUNT = 8
+# For each mailbox. A table has several rows only above 64 replies in all.
+MAX_REPLY_COUNT = 32
 MAX_REPLY_BYTES = 870
-REPLY_INTERVAL_SECONDS = 10
-READ_INTERVAL_SECONDS = 5
+REPLY_INTERVAL_SECONDS = 5
+READ_INTERVAL_SECONDS = 2.5
 TIMEOUT_SECONDS = 180
 # The errors of `fetch` during an outage.
 EXPECTED_FETCH_ERRORS = [*OUTAGE_ERRORS, "a reply stays unconfirmed"]
@@ -31,11 +34,17 @@ def generate_text(rng: random.Random) -> str:
     return text + "x" * rng.choice([0, MAX_REPLY_BYTES - len(text.encode())])
 
 
+def add_reader(conversation: Conversation, reader: str) -> Conversation:
+    """Returns a record without reads that shares the list of queued replies."""
+    return replace(conversation, reader=reader, complete_reads=[], incomplete_reads=[])
+
+
 class ReplyingNewsroom:
     def __init__(self, network: Network, history: History, mailbox: str) -> None:
         self.network, self.history, self.mailbox = network, history, mailbox
         self.store = network.path / f"{mailbox}.inbox"
         self.conversations: list[Conversation] = []
+        self.retrievals: list[Conversation] = []
         self.tip_numbers: dict[str, int] = {}
 
     def run_command(self, *arguments: str | Path, text: str = "") -> tuple[int, list[str], str]:
@@ -63,8 +72,11 @@ class ReplyingNewsroom:
             )
             assert exit_code == 0, f"source send failed before any fault: {message}"
             first, second = map(json.loads, lines)
-            self.conversations.append(Conversation(second["tip_id"], first["passphrase"]))
-        self.history.conversations.extend(self.conversations)
+            self.conversations.append(
+                Conversation(second["tip_id"], first["passphrase"], mailbox=self.mailbox)
+            )
+        self.retrievals = [add_reader(item, "retrieval") for item in self.conversations]
+        self.history.conversations.extend(self.conversations + self.retrievals)
         assert wait_until(lambda: self.fetch_tips() == THREAD_COUNT, TIMEOUT_SECONDS)
 
     def queue_reply(self, conversation: Conversation, text: str) -> None:
@@ -80,6 +92,7 @@ class ReplyingNewsroom:
         exit_code, lines, message = self.run_command(
             *("source", "replies", "--json", "--config", self.network.config),
             *("--passphrase-file", "/dev/stdin"),
+            *(["--from", self.mailbox] if conversation.reader == "retrieval" else []),
             text=conversation.passphrase,
         )
         if exit_code not in (0, EXIT_REFUSED):
@@ -96,7 +109,7 @@ class ReplyingNewsroom:
         """Replies to the threads in turn until stop is set."""
         round_index = 0
         while not stop.wait(rng.uniform(0, 2 * REPLY_INTERVAL_SECONDS)):
-            if round_index < REPLY_QUOTA:
+            if round_index < MAX_REPLY_COUNT:
                 self.queue_reply(self.conversations[round_index % THREAD_COUNT], generate_text(rng))
             self.fetch_tips()
             round_index += 1
@@ -104,27 +117,25 @@ class ReplyingNewsroom:
     def run_conversations(self, rng: random.Random, stop: Event) -> None:
         """Writes and reads until stop is set, and then waits for the last replies. Writing has
         its own thread, because `fetch` blocks during an outage."""
+        readers = self.conversations + self.retrievals
         with ThreadPoolExecutor(1) as pool:
             writer = pool.submit(self.write_replies, rng, stop)
-            conversations = cycle(self.conversations)
+            conversations = cycle(rng.sample(readers, len(readers)))
             while not stop.wait(READ_INTERVAL_SECONDS):
                 self.read_replies(next(conversations))
             writer.result()
-        wait_until(lambda: self.exchange_replies(self.conversations), TIMEOUT_SECONDS)
+        wait_until(lambda: self.exchange_replies(readers), TIMEOUT_SECONDS)
 
 
 @contextmanager
 def run_conversations(network: Network, history: History, seed: int) -> Iterator[None]:
-    newsrooms, stop = [ReplyingNewsroom(network, history, name) for name in MAILBOXES], Event()
+    newsrooms = [ReplyingNewsroom(network, history, name) for name in MAILBOXES]
     with ThreadPoolExecutor(len(newsrooms)) as pool:
         list(pool.map(ReplyingNewsroom.start_conversations, newsrooms))
-        futures = [
-            pool.submit(item.run_conversations, random.Random(f"{seed} {item.mailbox}"), stop)
+    with run_threads(
+        *(
+            partial(item.run_conversations, random.Random(f"{seed} {item.mailbox}"))
             for item in newsrooms
-        ]
-        try:
-            yield
-        finally:
-            stop.set()
-        for future in futures:
-            future.result()
+        )
+    ):
+        yield

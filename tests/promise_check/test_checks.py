@@ -91,8 +91,8 @@ def test_publication_may_differ_from_its_certificate_only_by_a_zero_ledger_diges
         return find_wrong_results(history)
 
     assert check_second_batch(b"a", bytes(32)) == []
-    assert check_second_batch(b"b", bytes(32)) == ["batch 1 has 2 outputs"]
-    assert check_second_batch(b"a", b"\2" * 32) == ["batch 1 has 2 ledgers"]
+    assert check_second_batch(b"b", bytes(32)) == ["batch 0-1 has 2 outputs"]
+    assert check_second_batch(b"a", b"\2" * 32) == ["batch 0-1 has 2 ledgers"]
 
 
 def test_only_an_outage_within_the_bound_excuses_a_late_tip() -> None:
