@@ -61,7 +61,7 @@ def record_history(
                     schedule.run_faults()
                 else:
                     run_attacks(schedule, lab_binary)
-            except TimeoutError as error:
+            except OSError as error:
                 history.errors.append(str(error))
         schedule.record_step(f"resume {len(clients.outboxes)} pending tips")
         clients.resume_tips()

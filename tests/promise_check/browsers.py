@@ -16,7 +16,6 @@ from playwright.sync_api import Page, expect, sync_playwright
 
 from ..browser.conftest import get_launch_options
 from ..browser.source_page import enter_passphrase, fill_form, record_passphrase
-from ..browser.web_page import serve_files
 from .clients import MAILBOX_WEIGHTS, MAX_LONG_TIP_BYTES, choose_weighted, run_threads
 from .history import Conversation, History, PageTip
 from .network import POLL_INTERVAL_SECONDS, Network
@@ -153,25 +152,18 @@ class PageSource:
 def run_browsers(network: Network, history: History, seed: int) -> Iterator[Callable[[], None]]:
     """Yields a function that returns once the pages have finished their last tips. At the end,
     they read their threads once more."""
-    site, stop_sending = network.path / "site", Event()
+    page_path, stop_sending = network.path / "tips.html", Event()
     finish_events = {name: Event() for name in BROWSERS}
-    site.mkdir()
-    command: list[str | Path] = [
-        network.binary,
-        "authority",
-        "web-page",
-        "--config",
-        network.config,
-    ]
-    command += ["--output", site / "index.html", "--bridge"]
+    command: list[str | Path] = [network.binary, "authority", "web-page", "--output", page_path]
+    command += ["--config", network.config, "--bridge"]
     subprocess.run([*command, *(f"ws://{address}" for address in BRIDGE_ADDRESSES)], check=True)
 
-    def run_browser(name: str, url: str, stop: Event) -> None:
+    def run_browser(name: str, stop: Event) -> None:
         try:
             with sync_playwright() as playwright:
                 page = playwright[name].launch(**get_launch_options(name)).new_page()
                 page.on("dialog", lambda dialog: dialog.accept())
-                page.goto(url)
+                page.goto(page_path.as_uri())
                 source = PageSource(page, name, history, random.Random(f"{seed} {name}"))
                 source.send_tips(stop_sending)
                 finish_events[name].set()
@@ -188,10 +180,7 @@ def run_browsers(network: Network, history: History, seed: int) -> Iterator[Call
             event.wait()
 
     with (
-        serve_files(site) as port,
         run_threads(partial(run_bridges, network, history, random.Random(f"{seed} bridges"))),
-        run_threads(
-            *(partial(run_browser, name, f"http://127.0.0.1:{port}/") for name in BROWSERS)
-        ),
+        run_threads(*(partial(run_browser, name) for name in BROWSERS)),
     ):
         yield finish_sending

@@ -18,6 +18,7 @@ class FaultSchedule:
         self.network, self.history, self.rng = network, history, rng
         self.start_time = time.monotonic()
         self.honest_relays = network.list_relays()
+        self.ignored_problem_kinds = {"slow", "disk"}
 
     def record_step(self, text: str) -> None:
         self.history.steps.append(Step(text, time.monotonic(), os.getloadavg()[0]))
@@ -25,7 +26,7 @@ class FaultSchedule:
 
     def is_recovered(self) -> bool:
         """Returns whether every honest member is able to sign and up to date."""
-        return self.network.list_problem_kinds(self.honest_relays) <= {"slow", "disk"}
+        return self.network.list_problem_kinds(self.honest_relays) <= self.ignored_problem_kinds
 
     def wait_for_recovery(self) -> None:
         if not wait_until(self.is_recovered, RECOVERY_TIMEOUT_SECONDS):

@@ -17,6 +17,7 @@ from .network import RESERVE_ADMISSION_RATE, Relay, wait_until
 # The cheaters in each group of a cascade, in random order. The other faulty members crash.
 CHEATER_COUNTS = [2, 1, 1]
 CRASH_KINDS = ["kill", "pause", "rollback", "wipe"]
+MIN_UPTIME_SECONDS = 10
 SAMPLE_INTERVAL_SECONDS = 1.5
 QUIET_SECONDS = 40
 # Above the 60 s after which a newsroom stops polling a cascade that is outside the open set.
@@ -31,9 +32,10 @@ CALM_TIMEOUT_SECONDS = 240
 def crash_repeatedly(relay: Relay, rng: random.Random, stop: Event) -> None:
     """Leaves relay running once stop is set."""
     for kind in cycle(rng.sample(CRASH_KINDS, len(CRASH_KINDS))):
+        time.sleep(MIN_UPTIME_SECONDS)
         if kind == "rollback":
             relay.save_snapshot()
-        if stop.wait(rng.uniform(10, 40)):
+        if stop.wait(rng.uniform(0, 30)):
             return
         relay.send_signal(signal.SIGSTOP if kind == "pause" else signal.SIGKILL)
         stop.wait(rng.uniform(2, 20))
@@ -59,6 +61,8 @@ class ReserveSchedule:
     def __init__(self, schedule: FaultSchedule, clients: Clients, record: ReserveHistory) -> None:
         self.schedule, self.clients, self.record = schedule, clients, record
         self.network, self.rng = schedule.network, schedule.rng
+        # The attacks and crashes continue after an outage, and their alarms must not extend it.
+        schedule.ignored_problem_kinds |= {"alarm", "below_stated_bandwidth"}
 
     def sample_open_sets(self, stop: Event) -> None:
         while not stop.wait(SAMPLE_INTERVAL_SECONDS):
@@ -101,7 +105,7 @@ class ReserveSchedule:
     def run_phases(self, lab_binary: Path) -> None:
         self.schedule.record_step("choose 2 faulty members of each group")
         kinds = self.rng.sample(ATTACKS, len(ATTACKS))
-        all_cheaters, functions, faulty = [], [], []
+        all_cheaters, functions, faulty, crashing = [], [], [], []
         for cascade, groups in enumerate(self.network.cascade_groups):
             cheaters = []
             for group, count in zip(groups, self.rng.sample(CHEATER_COUNTS, 3), strict=True):
@@ -111,6 +115,7 @@ class ReserveSchedule:
                     Cheater(lab_binary, group[index], indexes[:count]) for index in indexes[:count]
                 ]
                 for index in indexes[count:]:
+                    crashing.append(group[index])
                     rng = random.Random(self.rng.random())
                     functions.append(partial(crash_repeatedly, group[index], rng))
             offset = cascade * len(kinds) // len(self.network.cascade_groups)
@@ -122,6 +127,6 @@ class ReserveSchedule:
         self.schedule.record_step(f"attacks of cascade 0, for {ATTACK_SECONDS} s each: {kinds}")
         with run_threads(self.sample_open_sets, *functions):
             self.change_load()
-        self.schedule.honest_relays = relays
+        self.schedule.honest_relays += crashing
         self.schedule.wait_for_recovery()
         record_actions(self.schedule, all_cheaters)
