@@ -17,7 +17,7 @@ from playwright.sync_api import Page, expect, sync_playwright
 from ..browser.conftest import get_launch_options
 from ..browser.source_page import enter_passphrase, fill_form, record_passphrase
 from .clients import MAILBOX_WEIGHTS, MAX_LONG_TIP_BYTES, choose_weighted, run_threads
-from .history import Conversation, History, PageTip
+from .history import MAX_SHORT_TIP_BYTES, Conversation, History, PageTip
 from .network import POLL_INTERVAL_SECONDS, Network
 from .replies import add_reader
 
@@ -27,7 +27,7 @@ THREAD_COUNT = 2
 LONG_TIP_PROBABILITY = 0.1
 RELOAD_PROBABILITY = 0.4
 READ_PROBABILITY = 0.15
-# Nine parts, or an outage and then a page interval of 120 s.
+# Two parts and a refusal, at a page interval of 120 s.
 TIP_TIMEOUT_SECONDS = 400
 READ_TIMEOUT_SECONDS = 30
 FINAL_READ_ATTEMPT_COUNT = 3
@@ -84,8 +84,11 @@ class PageSource:
 
     def submit_text(self) -> PageTip:
         text = f"<b>Prüfung</b> 🕵\n{self.rng.randbytes(16).hex()}"
-        if self.rng.random() < LONG_TIP_PROBABILITY:
-            text += "x" * (self.rng.choice([3000, MAX_LONG_TIP_BYTES]) - len(text.encode()))
+        # Later, nine parts could take 18 minutes, at a page interval of 120 s.
+        if all(tip.browser != self.browser for tip in self.history.page_tips):
+            text += "x" * (MAX_LONG_TIP_BYTES - len(text.encode()))
+        elif self.rng.random() < LONG_TIP_PROBABILITY:
+            text += "x" * MAX_SHORT_TIP_BYTES
         mailbox, count = choose_weighted(self.rng, MAILBOX_WEIGHTS), len(self.list_labels())
         tip = PageTip(self.browser, mailbox, text.encode(), time.monotonic())
         has_passphrase = self.rng.random() < 0.5

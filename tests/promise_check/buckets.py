@@ -51,8 +51,10 @@ def parse_part(text: bytes, origin: tuple[int, int]) -> Part:
     return Part(rest[0], rest[1], tip_id, rest[PART_HEADER_BYTES:][: length - PART_FLAG], origin)
 
 
-def join_parts(mailbox: str, parts: list[Part]) -> Iterator[Delivery]:
-    """Discards no repeat, so a repeated or missing part alters its tip's body."""
+def join_parts(mailbox: str, parts: list[Part], listed: list[Delivery]) -> Iterator[Delivery]:
+    """Discards no repeat, so a repeated or missing part alters its tip's body. The commands print
+    only a hash of a long tip's identifier, so it takes that of the equal tip in listed."""
+    printed_ids = {item.body: item.tip_id for item in listed}
     long_tips: defaultdict[str, list[Part]] = defaultdict(list)
     for part in sorted(parts):
         if part.count == 1:
@@ -61,7 +63,7 @@ def join_parts(mailbox: str, parts: list[Part]) -> Iterator[Delivery]:
             long_tips[part.tip_id].append(part)
     for tip_id, items in long_tips.items():
         body, origins = b"".join(item.body for item in items), tuple(item.origin for item in items)
-        yield Delivery(mailbox, tip_id, body, origins=origins)
+        yield Delivery(mailbox, printed_ids.get(body, tip_id), body, origins=origins)
 
 
 def read_certificate(reader: Reader, cascade: Cascade) -> Certificate:
@@ -154,4 +156,4 @@ def download_buckets(network: Network, mailboxes: list[str], history: History) -
         except MEMBER_ERRORS as error:
             history.errors.append(f"bucket download of cascade {cascade.id}: {error}")
     for mailbox in mailboxes:
-        history.downloaded += join_parts(mailbox, parts[mailbox])
+        history.downloaded += join_parts(mailbox, parts[mailbox], history.listed)

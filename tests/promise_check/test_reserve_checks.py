@@ -143,4 +143,4 @@ def test_changed_history_fails(expected: str) -> None:
 )
 def test_missing_or_repeated_part_alters_the_body(indexes: list[int], expected: bytes) -> None:
     parts = [Part(index, 2, "01", str(index).encode(), (0, 0)) for index in indexes]
-    assert [item.body for item in join_parts("desk", parts)] == [expected]
+    assert [item.body for item in join_parts("desk", parts, [])] == [expected]
