@@ -71,7 +71,7 @@ def record_history(
     download_buckets(network, list(MAILBOX_WEIGHTS), history)
     for relay in network.list_relays():
         if not relay.is_running() or "panicked" in relay.log.read_text():
-            history.errors.append(f"{relay.name} exited or panicked; see {relay.log}")
+            history.errors.append(relay.describe_failure())
     schedule.record_step("done")
     return history
 

@@ -74,9 +74,15 @@ class Relay:
     data_directory: Path
     log: Path
     pidfd: int
+    process: subprocess.Popen[bytes] | None = None
+    """The latest restart."""
 
     def is_running(self) -> bool:
         return not self.wait_for_exit(0)
+
+    def describe_failure(self) -> str:
+        exit_code = self.process and self.process.poll()
+        return f"{self.name} exited or panicked, with exit code {exit_code}; see {self.log}"
 
     def wait_for_exit(self, timeout_seconds: int) -> bool:
         poller = select.poll()
@@ -95,8 +101,8 @@ class Relay:
     def start_process(self) -> None:
         with self.log.open("ab") as log:
             arguments: list[str | Path] = [self.binary, "relay", "run", "--config", self.config]
-            process = subprocess.Popen(arguments, stdout=log, stderr=log)
-        self.attach_process(process.pid)
+            self.process = subprocess.Popen(arguments, stdout=log, stderr=log)
+        self.attach_process(self.process.pid)
 
     def attach_process(self, pid: int) -> None:
         os.close(self.pidfd)

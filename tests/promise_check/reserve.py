@@ -29,7 +29,7 @@ SURGE_SECONDS = 30
 CALM_TIMEOUT_SECONDS = 240
 
 
-def crash_repeatedly(relay: Relay, rng: random.Random, stop: Event) -> None:
+def crash_repeatedly(relay: Relay, errors: list[str], rng: random.Random, stop: Event) -> None:
     """Leaves relay running once stop is set."""
     for kind in cycle(rng.sample(CRASH_KINDS, len(CRASH_KINDS))):
         time.sleep(MIN_UPTIME_SECONDS)
@@ -37,6 +37,8 @@ def crash_repeatedly(relay: Relay, rng: random.Random, stop: Event) -> None:
             relay.save_snapshot()
         if stop.wait(rng.uniform(0, 30)):
             return
+        if not relay.is_running():
+            errors.append(relay.describe_failure())
         relay.send_signal(signal.SIGSTOP if kind == "pause" else signal.SIGKILL)
         stop.wait(rng.uniform(2, 20))
         if kind == "pause":
@@ -104,7 +106,7 @@ class ReserveSchedule:
 
     def run_phases(self, lab_binary: Path) -> None:
         self.schedule.record_step("choose 2 faulty members of each group")
-        kinds = self.rng.sample(ATTACKS, len(ATTACKS))
+        kinds, errors = self.rng.sample(ATTACKS, len(ATTACKS)), self.schedule.history.errors
         all_cheaters, functions, faulty, crashing = [], [], [], []
         for cascade, groups in enumerate(self.network.cascade_groups):
             cheaters = []
@@ -117,7 +119,7 @@ class ReserveSchedule:
                 for index in indexes[count:]:
                     crashing.append(group[index])
                     rng = random.Random(self.rng.random())
-                    functions.append(partial(crash_repeatedly, group[index], rng))
+                    functions.append(partial(crash_repeatedly, group[index], errors, rng))
             offset = cascade * len(kinds) // len(self.network.cascade_groups)
             functions.append(partial(cycle_attacks, cheaters, kinds[offset:] + kinds[:offset]))
             all_cheaters += cheaters
