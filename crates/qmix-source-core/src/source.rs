@@ -118,6 +118,11 @@ impl SourceCore {
         self.network.get_view().directory.clone()
     }
 
+    /// Decodes the members' keys of cascade `id`, which its first packet would otherwise wait for.
+    pub fn prepare_cascade(&self, id: CascadeId) {
+        self.network.get_view().get_cascade(id);
+    }
+
     /// Returns whether a task of this source or of a clone may have posted a packet, except with
     /// [`crate::EntryUse::Background`]. Unlike the result of a tip, that does not depend on the recipient.
     pub fn has_posted(&self) -> bool {

@@ -48,7 +48,7 @@ pub async fn run_with_timeout<T>(timeout: Duration, future: impl Future<Output =
 }
 
 /// Lets the worker handle the page's requests and other connections between two computations.
-async fn yield_to_event_loop() {
+pub async fn yield_to_event_loop() {
     sleep(Duration::ZERO).await;
 }
 

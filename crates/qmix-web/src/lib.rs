@@ -12,6 +12,7 @@ mod mirror;
 mod outbox;
 mod scheduler;
 mod socket_pool;
+mod warm_up;
 
 use std::rc::Rc;
 use std::sync::Arc;

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::join;
 use qmix_crypto::TipId;
 use qmix_protocol::{CascadeId, Time};
 use qmix_source_core::{
@@ -16,6 +17,7 @@ use wasm_bindgen_futures::spawn_local;
 
 use crate::HostError;
 use crate::driver::{Driver, create_rng};
+use crate::warm_up::warm_up_source;
 
 /// A WebSocket takes three round trips to the bridge before TLS begins, and the browser may use Tor
 /// without the page's knowledge.
@@ -116,7 +118,8 @@ impl Scheduler {
     /// Runs until the worker ends.
     pub async fn run(self: Rc<Self>) {
         // The page's copy of the directory may be old.
-        self.driver.run_task(self.source.start_directory_refresh(create_rng()), None).await;
+        let refresh = self.driver.run_task(self.source.start_directory_refresh(create_rng()), None);
+        join(refresh, warm_up_source(&self.source)).await;
         self.handle_event(SchedulerEvent::Start);
         loop {
             let actions =
