@@ -62,6 +62,25 @@ fn pair_that_breaks_its_direct_joins_delays_a_batch_no_more_than_a_silent_one() 
     }
 }
 
+/// At this load, a flooder is the busiest member, and its peers' shares for it limit its egress.
+#[test]
+fn flooders_gain_no_share_if_one_or_both_omit_their_heartbeats() {
+    let header = "name = 'heartbeats'\nseed = 1\nduration_seconds = 30\ntraffic.rate = [[0, 200]]\n\
+                  network = { delay_ms = [50, 300], bandwidth_mbit = 1000 }\n\
+                  topology.groups_per_cascade = 1\n";
+    let measure_egress = |members: Option<&str>| {
+        let flood = format_fault("flood", "[1, 2]", "at_seconds = 0");
+        let omission = members.map(|item| format_fault("omit_heartbeats", item, "at_seconds = 0"));
+        let text = format!("{header}{flood}{}", omission.unwrap_or_default());
+        let scenario = Scenario::parse(&text).unwrap();
+        let report = run_scenario(&scenario, build_specification(), None, false).unwrap();
+        assert!(report.passed && report.tips.saved > 0, "{report}");
+        report.max_member_egress_bytes_per_tip
+    };
+    let [expected, egresses @ ..] = [None, Some("[1]"), Some("[1, 2]")].map(measure_egress);
+    assert!(egresses.iter().all(|&egress| egress < 1.1 * expected), "{egresses:?} {expected}");
+}
+
 /// No later batch can hide a wait of this one.
 #[test]
 fn only_batch_of_an_idle_cascade_keeps_the_deadline() {

@@ -18,6 +18,7 @@ use crate::directory::Directory;
 pub use crate::ids::RequestId;
 use crate::ids::{BatchNumber, Epoch, MemberIndex, MemberSet, Peer, Time};
 pub use crate::job::{BlobReader, Job, JobOutput, Work};
+use crate::link_share::Load;
 use crate::message::Message;
 use crate::message::transfer::ObjectId;
 use crate::open_set::OpenSetView;
@@ -114,9 +115,8 @@ pub enum Action {
         to: Peer,
         object: ObjectId,
     },
-    /// Gives the bytes per second of the cascade's packets, or `None` while the member catches up, as it
-    /// does at its start. See [`crate::link_share::LinkShare::compute_mean_rate`]. A driver may ignore it.
-    SetLoad(Option<f64>),
+    /// Limits the peers' shares. A member starts with the default. A driver may ignore it.
+    SetLoad(Load),
     /// Starts at once, on any thread; the driver answers with [`Input::JobFinished`], and starts the
     /// job's continuation in the same way.
     RunJob(Job),

@@ -28,6 +28,22 @@ pub fn count_block_fetch_copies(layout: LayerLayout) -> f64 {
     lane_fraction / ErasureCode::new(layout).required_shard_count as f64
 }
 
+/// What limits the shares of a member's peers. The default gives each its whole share.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Load {
+    /// The bytes per second of the cascade's packets, or `None` while the member catches up.
+    pub byte_rate: Option<f64>,
+    /// These peers get their whole share at any `byte_rate`.
+    pub exempt_peers: Vec<Peer>,
+}
+
+impl Load {
+    /// Returns the `load` of [`LinkShare::compute_mean_rate`] for `sender`.
+    pub fn get_byte_rate(&self, sender: Peer) -> Option<f64> {
+        self.byte_rate.filter(|_| !self.exempt_peers.contains(&sender))
+    }
+}
+
 /// Fractions of a link's bandwidth, when the cascade's packets fill that link.
 #[derive(Clone, Copy, Debug)]
 pub struct LinkShare {
@@ -67,7 +83,7 @@ impl LinkShare {
     }
 
     /// Returns the bytes per second at which the receiver reads the sender's bulk messages. `load` is that
-    /// of [`crate::Action::SetLoad`].
+    /// of [`Load::get_byte_rate`].
     pub fn compute_mean_rate(&self, link_rate: f64, load: Option<f64>) -> f64 {
         let max_rate = self.mean_fraction * link_rate;
         load.map_or(max_rate, |load| {

@@ -13,6 +13,7 @@ use qmix_client::connection::Connection;
 use qmix_netem::LinkSettings;
 use qmix_protocol::Action;
 use qmix_protocol::context::encode;
+use qmix_protocol::link_share::Load;
 use qmix_protocol::message::MAX_BULK_MESSAGE_BYTES;
 use quinn::crypto::rustls::QuicClientConfig;
 use quinn::crypto::{ClientConfig, Session};
@@ -138,7 +139,7 @@ async fn peer_gets_half_of_its_share_while_the_batches_are_small() {
     const RECEIVER: usize = GROUP_SIZE + 1;
     let (network, start) = (Network::new(), Instant::now());
     let (receiver, probe) = start_relay(&network, RECEIVER, 20).await;
-    probe.queue_poll([Action::SetLoad(Some(0.0))]);
+    probe.queue_poll([Action::SetLoad(Load { byte_rate: Some(0.0), ..Load::default() })]);
     wait_until("the poll", || probe.polls.lock().is_empty()).await;
     let (_sender, sender_probe) = start_relay(&network, GROUP_SIZE, 10_000).await;
     wait_until("the link", || sender_probe.count_connections(RECEIVER) > 0).await;

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use qmix_protocol::context::MemberConfig;
 use qmix_protocol::directory::capacity::compute_payload_rate;
 use qmix_protocol::directory::{Cascade, RelayDescriptor};
-use qmix_protocol::link_share::LinkShare;
+use qmix_protocol::link_share::{LinkShare, Load};
 use qmix_protocol::{CascadeId, GroupIndex, MemberIndex, MemberSet, Peer};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -171,8 +171,8 @@ impl Transport {
     }
 
     /// Executes a [`qmix_protocol::Action::SetLoad`].
-    pub fn set_load(&self, load: Option<f64>) {
-        self.links.values().for_each(|link| link.budget.set_load(load));
+    pub fn set_load(&self, load: Load) {
+        self.links.iter().for_each(|(&peer, link)| link.budget.set_load(load.get_byte_rate(peer)));
     }
 
     /// Closes the connections on which the member receives. Once a peer has reconnected, both

@@ -10,7 +10,7 @@ use std::time::Duration;
 use qmix_protocol::committee::Committee;
 use qmix_protocol::directory::capacity::compute_payload_rate;
 use qmix_protocol::driver::{Job, Work};
-use qmix_protocol::link_share::{BURST_DURATION, LinkShare};
+use qmix_protocol::link_share::{BURST_DURATION, LinkShare, Load};
 use qmix_protocol::{Message, Peer};
 
 use super::node::NodeIndex;
@@ -60,7 +60,8 @@ pub struct Hardware {
     pub links: Links,
     /// Indexed by sender and receiver.
     shares: Vec<Vec<LinkShare>>,
-    /// Indexed by node, as is `egress_bytes`.
+    /// Indexed by node, as are `processors` and `egress_bytes`.
+    peers: Vec<Peer>,
     pub processors: Vec<Processor>,
     pub egress_bytes: Vec<f64>,
 }
@@ -108,6 +109,7 @@ impl Hardware {
             scale: scale.get().into(),
             links: Links::new(tick_bytes.clone(), get_limits),
             shares,
+            peers: machines.iter().map(|&(peer, _)| peer).collect(),
             processors: (0..node_count).map(|_| Processor::new(cores * tick_seconds)).collect(),
             egress_bytes: vec![0.0; node_count],
         }
@@ -120,9 +122,10 @@ impl Hardware {
         rates.extend(rate_mbit.map(|mbit| (node, count_tick_bytes(mbit))));
     }
 
-    pub fn set_load(&mut self, node: NodeIndex, load: Option<f64>) {
-        let tick_load = load.map(|load| load * self.scale * TICK_INTERVAL.as_secs_f64());
+    pub fn set_load(&mut self, node: NodeIndex, load: Load) {
         self.links.set_shares(node, |from, link_bytes| {
+            let byte_rate = load.get_byte_rate(self.peers[from]);
+            let tick_load = byte_rate.map(|rate| rate * self.scale * TICK_INTERVAL.as_secs_f64());
             self.shares[from][node].compute_mean_rate(link_bytes, tick_load)
         });
     }
@@ -158,7 +161,7 @@ impl Hardware {
     pub fn clear_node(&mut self, node: NodeIndex) {
         self.processors[node].clear_jobs();
         self.links.clear_node(node);
-        self.set_load(node, None);
+        self.set_load(node, Load::default());
     }
 
     pub fn advance_tick(&mut self) -> Completions {

@@ -10,6 +10,7 @@ use qmix_netem::LinkSettings;
 use qmix_protocol::blob::CHUNK_PACKET_COUNT;
 use qmix_protocol::directory::capacity::compute_payload_rate;
 use qmix_protocol::join::Join;
+use qmix_protocol::link_share::Load;
 use qmix_protocol::transfer::{self, ErasureCode, Header, ObjectId, Part};
 use qmix_protocol::{BatchNumber, GroupIndex, Input, MemberIndex, MemberSet, Message, Peer};
 use rand::rngs::SmallRng;
@@ -307,7 +308,7 @@ async fn run_workload(workload: Workload) -> Report {
             }
         }
         let load = workload.packet_rate * MIXED_PACKET_BYTES / workload.scale;
-        node.transport.set_load(Some(load as f64));
+        node.transport.set_load(Load { byte_rate: Some(load as f64), ..Load::default() });
         let (downloads, done_peers, finished_slice_counts) = Default::default();
         Member { node, downloads, done_peers, finished_slice_counts, tasks, busy_until: start }
     };
