@@ -110,7 +110,7 @@ so its threads waited for a core for up to three times as long as they ran. Each
 
 An earlier run of feeds with corrupt members, beside three test suites, took up to 9.0 s, and 3.8 s before its faults began.
 The benchmark has two readers per bucket instead of eight, and leaves the coding loop unoptimized, so nearly half of the members' time with feeds is
-encoding. Pages still wait for the probe if a reader's three members are two cheaters and one that lags. That is one reader in 35, on a quiet day.
+encoding. Pages waited for the probe if a reader's three members were two cheaters and one that lagged. That was one reader in 35.
 
 ### Between machines
 
@@ -146,7 +146,34 @@ times and reproduced in a test. The run does not show why two honest members sen
 Now the reader requests the page from f+1 members after one timeout, and takes whichever is complete first. Its feeds stay open, so a starved reader
 replaces none. It requests nothing while more than f members are sending, since one of them is honest and the link is the limit. Not counting wrong shards
 would still cost 3.75 s, and a cheater could send useless bytes instead. The gain is not measured between machines. A cheater can still delay
-a bucket's further pages by one hedge delay, and the wait for the probe in page mode remains.
+a bucket's further pages by one hedge delay.
+
+### The fourth member
+
+In page mode a reader polled three members, so one in 35 learned of a batch only from its probe, 10 s late, if one honest member lagged beside two cheaters.
+
+| Option | Outcome |
+|---|---|
+| Poll further members once a batch is overdue | Rejected on paper. Batches are irregular under load, so all newsrooms would open connections just when the exit is slow. |
+| Poll four, and ask the two that have sent the certificate | Rejected on paper. Both cheaters can send it and withhold the page, which costs a second hedge delay of 2.5 s. |
+| Chosen: poll four, and ask the other three for a late first page | Like a feed of copies, it waits neither for the cheaters nor for the slowest honest member. It costs a fourth connection, and one more certificate per batch. |
+
+One reader in 35 still waits if two honest members lag beside two cheaters.
+
+### The first batch of an opened cascade
+
+A reader has no feeds yet, so it reads that batch from pages. These are the seconds from publication to inbox in the eight cascades that opened
+during the rise of the stand-in's [second rehearsal](stand-in.md), before the fourth member:
+
+| Batch after the opening | Tips | Half | 99% | Last |
+|---|---|---|---|---|
+| First | 13,051 | 0.5 | 2.0 | 3.1 |
+| Second | 17,554 | 0.7 | 1.5 | 1.5 |
+| Third | 14,990 | 0.6 | 1.3 | 1.3 |
+
+So the first contact adds about one hedge delay to the slowest tips, and nothing to the typical one. Connecting is not on the path: a newsroom waits up to
+6 s and then needs three round trips, and the first publications came 13 s or more after their openings. Feeds from the first batch on were rejected on paper. A reader
+does not know its bucket's size yet, and four copies of every bucket would take 3 s of the downloads' share of 500 Mbit/s.
 
 ## The simulator
 

@@ -95,6 +95,5 @@ changes lie between those builds. At 5,000 tips/s on 2,400 Mbit/s, two rounds of
   bytes of the saved tips to newsrooms, beside its 5.2 copies of each packet. This benchmark has no downloads, and the simulator does not reproduce that wait.
 - **Bytes.** Only fewer copies or smaller batches shorten the time to send. A handoff of each slice as it ends could hide up to 0.5 s per handoff, and is not built.
 - **Short queues.** Even seven honest members overflow a queue of 25 ms: their handoff took 1.3 s instead of 0.8. A transfer ends before any feedback arrives.
-- **A flooder that sends no heartbeats** gets the whole share and the long burst, like any peer of a member that misses one. The lab's flooder does not try that.
 - **Processor time on clean links.** In a profile at 700 tips/s and an MTU of 1,500, the link threads took 11% of all samples, clients included. Copies were a tenth of that, and no other
   function over 2.5%, so I changed nothing there.

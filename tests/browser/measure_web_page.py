@@ -40,6 +40,19 @@ MONITOR_SCRIPT = """() => {
     lastTime = performance.now();
   }, 5);
 }"""
+# Records the number of gaps at the first connection to a relay, and at the first packet.
+PHASE_SCRIPT = """() => {
+  const send = WebSocket.prototype.send;
+  globalThis.phaseEnds = [];
+  WebSocket.prototype.send = function (message) {
+    const isPhaseEnd = [/^[^/]/.test(message) && !message.byteLength, message.byteLength > 2048];
+    if (isPhaseEnd[phaseEnds.length]) {
+      const index = phaseEnds.push(null) - 1;
+      setTimeout(() => (phaseEnds[index] = gapsMs.length), 6);
+    }
+    send.call(this, message);
+  };
+}"""
 USABLE_TIME_SCRIPT = """() => new Promise(function check(resolve) {
   if (document.querySelector("#mailbox-hint").textContent) resolve(performance.now());
   else setTimeout(check, 5, resolve);
@@ -77,8 +90,10 @@ def test_measure_page(devnet: Devnet, browser: Browser, page: Page, factor: int)
         [worker] = page.workers
         # The first packet follows 2 s later, and also verifies the epoch's keys.
         worker.evaluate(MONITOR_SCRIPT)
+        worker.evaluate(PHASE_SCRIPT)
         expect(page.locator("#cover-count")).not_to_have_text("0")
         first_tasks_ms = worker.evaluate("gapsMs.splice(1)")
+        connection_index, post_index = (count - 1 for count in worker.evaluate("phaseEnds"))
         fill_form(page, "newsroom-3999", "")
         page.evaluate(MONITOR_SCRIPT)
         page.keyboard.type("The audit was altered. " * 8, delay=30)
@@ -87,7 +102,9 @@ def test_measure_page(devnet: Devnet, browser: Browser, page: Page, factor: int)
         wait_for_tip_state(page, "Saved")
         print(
             f"\nslowed {factor} times: usable after {usable_ms:.0f} ms, "
-            f"tasks until the first receipt {first_tasks_ms} ms, then at most "
+            f"tasks until the first connection {first_tasks_ms[:connection_index]} ms, "
+            f"until the first post {first_tasks_ms[connection_index:post_index]} ms, "
+            f"until its receipt {first_tasks_ms[post_index:]} ms, then at most "
             f"{max(worker.evaluate('gapsMs')):.0f} ms in the worker and "
             f"{max(page.evaluate('gapsMs')):.0f} ms in the tab, "
             f"saved after {time.monotonic() - start_time:.1f} s, load {os.getloadavg()[0]:.0f}"
