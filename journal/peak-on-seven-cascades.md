@@ -307,3 +307,8 @@ The slowest member was relay-4-0-4, on machine 25. It held each batch for 2.64 s
 - 7,836 of the late tips were in cascade 4, where the host of an honest entry member took 46%. The controller aims at the 30 s from the receipt, which held, and
   a slow receipt adds up to 9 s. With 7% of headroom, the other cascades can take little of its load.
 - 157 were in the flooded cascade, against one with the shorter burst. The machines differed too.
+
+## With a job for each layer
+
+Batches waited 2.6 s for a core above. Does the peak pass now that each layer is sent before the next starts? The method is the same, but the newsrooms have 22 machines
+of six cores, so that none shares connections.
