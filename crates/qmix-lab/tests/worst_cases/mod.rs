@@ -3,7 +3,7 @@
 
 use std::num::NonZeroU32;
 
-use qmix_lab::report::Report;
+use qmix_lab::report::{Report, ViolationKind};
 use qmix_lab::scenario::Scenario;
 use qmix_lab::simulator::{Specification, run_scenario};
 
@@ -18,16 +18,22 @@ const ORDER_3_HIGHEST_RATE: &str =
     include_str!("../../../../scenarios/simulated/worst-order-3-highest-rate.toml");
 const ORDER_3_SLOW_LINKS: &str =
     include_str!("../../../../scenarios/simulated/worst-order-3-slow-links.toml");
+const RESTARTED_PAIR: &str =
+    include_str!("../../../../scenarios/simulated/worst-restarted-pair.toml");
 
 /// The part of the load within the rate that every attack must leave saved.
 const MIN_SAVED_FRACTION: f64 = 0.9;
 
-fn verify_deadline(scenario: &Scenario, scale: u32) -> Report {
+fn run_attack(scenario: &Scenario, scale: u32) -> Report {
     // The searches ran on such paths, which is what tunnels between test machines have carried.
     let path_mbit = NonZeroU32::new(170);
     let specification =
         Specification { scale: scale.try_into().unwrap(), path_mbit, ..Default::default() };
-    let report = run_scenario(scenario, specification, None, false).unwrap();
+    run_scenario(scenario, specification, None, false).unwrap()
+}
+
+fn verify_deadline(scenario: &Scenario, scale: u32) -> Report {
+    let report = run_attack(scenario, scale);
     let admitted_count = f64::from(scenario.compute_expected_rate()) * scenario.duration_seconds;
     let min_saved_count = MIN_SAVED_FRACTION * admitted_count.min(report.tips.offered as f64);
     assert!(report.passed && report.tips.saved as f64 >= min_saved_count, "{report}");
@@ -141,4 +147,21 @@ fn moving_pair_keeps_the_deadline_with_the_default_order() {
     let text = MOVING_PAIR.replace("layer_order = 2\n", "");
     assert_ne!(text, MOVING_PAIR);
     verify_deadline(&Scenario::parse(&text).unwrap(), 200);
+}
+
+#[test]
+#[should_panic(expected = "tips are late")]
+fn known_issue_pair_that_stops_while_another_catches_up_makes_tips_late() {
+    let report = run_attack(&Scenario::parse(RESTARTED_PAIR).unwrap(), 200);
+    assert_eq!(report.tips.delivered, report.tips.offered, "{report}");
+    assert!(report.violations.iter().all(|item| item.kind == ViolationKind::Late), "{report}");
+    assert!(report.passed, "tips are late: {report}");
+}
+
+#[test]
+fn pair_that_stops_3_s_after_the_restart_of_another_keeps_the_deadline() {
+    let text = (RESTARTED_PAIR.replace("duration_seconds = 15\n", "duration_seconds = 12\n"))
+        .replace("duration_seconds = 26.5\n", "duration_seconds = 23.5\n");
+    let report = run_attack(&Scenario::parse(&text).unwrap(), 200);
+    assert!(report.passed && report.tips.delivered == report.tips.offered, "{report}");
 }
