@@ -24,6 +24,9 @@ function compileCore() {
   const registries = new Set(JSON.parse(metadata).packages.filter(({ source }) => source).map(({ manifest_path }) => path.join(manifest_path, "../..")));
   runCargo("rustc", ["-p", "qmix-web", "--crate-type", "cdylib", "--profile", "web", "--target", TARGET], {
     CARGO_ENCODED_RUSTFLAGS: [...registries].map((registry) => `--remap-path-prefix=${registry}=registry`).join("\x1f"),
+    // Cargo runs the C compiler in another directory, and ROOT may contain spaces.
+    CC_SHELL_ESCAPED_FLAGS: "1",
+    CFLAGS_wasm32_unknown_unknown: `-include ${JSON.stringify(path.join(import.meta.dirname, "blst_inline.h"))}`,
   });
   const wasmFile = `${BUILD_DIRECTORY}/${TARGET}/web/qmix_web.wasm`;
   runCargo("run", ["-p", "qmix-web-bindings", "--features", "generator", "--profile", "generator", wasmFile, BUILD_DIRECTORY]);
