@@ -25,11 +25,14 @@ pages' packets were not.
 | From `overload_after_seconds` on, it skips at a lag of 0.25 s or 85% of its processors | The machine then stays below the limits at which its times are in doubt. Earlier, a skipped tip would fail the run, and machines at 88% had no lag. |
 | The sources' threads have a lower priority | A late newsroom looks like a late network. A late source causes skipping. |
 | Each phase counts offered, saved, refused and skipped packets, with the cover | Skipped pages were in no figure. A skipped tip still counts as not saved. |
-| Off by default: a phase's `search_timeout_seconds` | A refused source searches for about 20 s. The setting ends only searches that have posted nothing, and the report names it. It understates the gateways' load, and refuses tips that would have been saved late. |
+| Removed again: a phase's `search_timeout_seconds` (59bc386f) | A refused source searches for about 20 s. The setting ended searches that had posted nothing, which understates the gateways' load and refuses tips that would have been saved late. The full run uses real sources throughout. |
 | Rejected: cheaper TLS | In a local overload, curve operations were about a fifth of the clients' time, and no other function had over 4%. Skipping the handshake's signature would save under a tenth, and put a bypass into the product's verifier. |
 
 On one machine, 275 packets/s met a limit of about 195. Without the setting, 96% of the tips were saved and the slowest took 25.0 s; with 3 s,
 77% and 8.1 s (one run, consecutive phases). So the times of such a phase do not predict those of real sources.
+
+In the third rehearsal the network refused nothing, so that run did not test the generator under retries. It offered 14,723 of 15,000 packets/s and
+skipped the rest. It also skipped 0.08% of the rise's tips, which count as not saved.
 
 ## From a quarter to the full size
 

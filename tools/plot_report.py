@@ -60,7 +60,6 @@ class OpenSetRow(TypedDict):
 class Phase(TypedDict):
     name: str
     seconds: list[int]
-    search_timeout_seconds: int | None
 
 
 class MachineRow(TypedDict):
@@ -194,11 +193,7 @@ def mark_phases(all_axes: list[Axes], phases: list[Phase]) -> None:
     for phase in phases[1::2]:
         for axes in all_axes:
             axes.axvspan(phase["seconds"][0], phase["seconds"][1], color="0.95", zorder=0)
-    names = [
-        textwrap.fill(phase["name"], PHASE_NAME_WIDTH)
-        + ("\n(lighter)" if phase["search_timeout_seconds"] else "")
-        for phase in phases
-    ]
+    names = [textwrap.fill(phase["name"], PHASE_NAME_WIDTH) for phase in phases]
     top_axis = all_axes[0].secondary_xaxis("top")
     top_axis.set_xticks([sum(phase["seconds"]) / 2 for phase in phases], names, fontsize=9)
     top_axis.tick_params(length=0)

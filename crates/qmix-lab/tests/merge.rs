@@ -259,7 +259,7 @@ fn time_table_leaves_out_what_a_resumed_member_catches_up_on() {
 }
 
 const PHASES: &str = "[[phases]]\nname = 'a'\nat_seconds = 0\n[[phases]]\nname = 'b'\nat_seconds = 40\n\
-    [[phases]]\nname = 'c'\nat_seconds = 60\nsearch_timeout_seconds = 8\n";
+    [[phases]]\nname = 'c'\nat_seconds = 60\n";
 
 #[test]
 fn time_table_of_some_phases_has_only_their_tips_batches_and_machines() {
@@ -333,7 +333,7 @@ fn phase_counts_skipped_load_apart_from_refusals() {
     // A skipped tip is still not saved.
     assert!(first.all.passed && !last.all.passed && last.all.offered == tip_count);
     let text = report.to_string();
-    assert!(text.contains("| c, lighter sources |") && text.contains(" / 51 / 22 |"), "{text}");
+    assert!(text.contains(" / 51 / 22 |"), "{text}");
 }
 
 #[test]

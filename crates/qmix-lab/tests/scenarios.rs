@@ -270,30 +270,6 @@ fn machine_histories_merge() {
     assert!(violations.contains("max_unchecked_percent is 0"), "{violations}");
 }
 
-/// No relay answers, so a real source gives up only after its health check's timeout.
-#[test]
-fn search_timeout_ends_only_the_tips_of_its_phase() {
-    const SCENARIO: &str = "name = 'search'\nseed = 7\nduration_seconds = 2\n\
-        topology = { groups_per_cascade = 2, group_size = 4 }\n\
-        traffic = { rate = [[0, 10]], mailboxes = 1, timeout_seconds = 60 }\n\
-        phases = [{ name = 'lighter', at_seconds = 1, search_timeout_seconds = 1 }]\n";
-    let machines = Machines::create(SCENARIO, 5, 5);
-    let _listeners: Vec<_> = (machines.addresses[..Machines::RELAY_MACHINE_COUNT].iter())
-        .map(|&address| TcpListener::bind((address, 7001)).unwrap())
-        .collect();
-    assert!(machines.start_agent(4, &[]).wait().unwrap().success());
-
-    let report = machines.merge_histories(1);
-    let (reasons, tips) = (&report["refusal_reasons"], &report["phases"][1]["all"]);
-    let reason =
-        "refused: the timeout expired or the command was interrupted before the packet was posted";
-    let sent_count = tips["offered"].as_u64().unwrap() - tips["skipped"].as_u64().unwrap();
-    assert!(
-        report["phases"][0]["all"]["offered"] != 0 && reasons[reason] == sent_count,
-        "{reasons}"
-    );
-}
-
 /// One relay runs, and the ports of the others never answer. So each tip holds sockets until it is
 /// refused, and machine 5 runs out of them.
 #[test]

@@ -68,8 +68,7 @@ pub(super) struct Phases<'a> {
 
 impl<'a> Phases<'a> {
     pub fn new(scenario: &'a Scenario) -> Self {
-        let names =
-            scenario.phases.iter().map(|Phase { name, at_seconds, .. }| (*at_seconds, &**name));
+        let names = scenario.phases.iter().map(|Phase { name, at_seconds }| (*at_seconds, &**name));
         let build_phase = |(start, name)| (start, (name, Samples::default(), Samples::default()));
         Self { scenario, phases: [(0, "load")].into_iter().chain(names).map(build_phase).collect() }
     }
@@ -96,10 +95,8 @@ impl<'a> Phases<'a> {
                 let PhaseTips { offered, saved, skipped, .. } = all.counts;
                 let mut packets = PacketCounts { offered: offered - skipped, saved, skipped };
                 measurements.cover_timeline.range(start..end).for_each(|item| packets += *item.1);
-                let phase = self.scenario.find_phase(start);
                 PhaseRow {
                     packets,
-                    search_timeout_seconds: phase.and_then(|phase| phase.search_timeout_seconds),
                     name: name.into(),
                     seconds: [start, end],
                     accepted_packets_per_second: (total / rows.count().max(1) as f64).round(),

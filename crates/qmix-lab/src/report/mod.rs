@@ -504,16 +504,6 @@ impl fmt::Display for Report {
                 self.measurements.admission_rate
             )?;
         }
-        for row in &self.phases.0 {
-            if let Some(seconds) = row.search_timeout_seconds {
-                writeln!(
-                    formatter,
-                    "phase {:?}: sources were LIGHTER than real ones, and gave up unless they had \
-                     posted after {seconds} s",
-                    row.name
-                )?;
-            }
-        }
         if self.measurements.share_bucket_downloads {
             writeln!(formatter, "newsrooms SHARED DOWNLOADS, so the exits had fewer connections")?;
         }

@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt;
-use std::num::NonZeroU32;
 
 use serde::Serialize;
 
@@ -24,8 +23,6 @@ pub struct PhaseRow {
     pub accepted_packets_per_second: f64,
     /// Tips and cover together.
     pub packets: PacketCounts,
-    /// The phase's setting, with which sources are lighter than real ones.
-    pub search_timeout_seconds: Option<NonZeroU32>,
     pub all: PhaseTips,
     /// Without the tips whose source's or newsroom's machine was starved before their deadline.
     pub healthy_clients: PhaseTips,
@@ -91,10 +88,9 @@ impl fmt::Display for PhaseTable {
                 .map(|count| format!("{:.0}", count as f64 / f64::from(end - start)))
                 .join(" / ");
             let accepted_rate = row.accepted_packets_per_second;
-            let note = if row.search_timeout_seconds.is_some() { ", lighter sources" } else { "" };
             writeln!(
                 formatter,
-                "| {name}{note} | {start} to {end} | {rates} | {accepted_rate} | {all} |"
+                "| {name} | {start} to {end} | {rates} | {accepted_rate} | {all} |"
             )?;
             if has_starved_client(row) {
                 writeln!(

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use qmix::devnet::get_mailbox_name;
-use qmix_client::source::{Packet, RefusalError, Source, Tip, VerifiedEpoch};
+use qmix_client::source::{Packet, Source, Tip, VerifiedEpoch};
 use qmix_crypto::packet::{pad_bodies, wrap_packets};
 use qmix_crypto::{TipId, seal_tip};
 use qmix_protocol::CascadeId;
@@ -137,15 +137,7 @@ impl Load {
             .with_id(self.outcomes.workload.get_tip_id(planned.index));
         let source = if planned.source == 0 { &self.busiest_source } else { &self.source };
         let source = source.clone_as_new_process();
-        let phase = self.outcomes.agent.scenario.find_phase(planned.time_ms / 1000);
-        let wait_for_search_timeout = async {
-            sleep(Duration::from_secs(phase?.search_timeout_seconds?.get().into())).await;
-            (!source.has_posted()).then_some(RefusalError::Stopped)
-        };
-        let result = tokio::select! {
-            result = source.send(tip, self.timeout) => result,
-            Some(error) = wait_for_search_timeout => Err(error.into()),
-        };
+        let result = source.send(tip, self.timeout).await;
         self.outcomes.record_submission(&planned, &result);
         if let (Ok(saved), Some(delay_ms)) = (result, planned.resubmit_delay_ms) {
             sleep(Duration::from_millis(delay_ms)).await;

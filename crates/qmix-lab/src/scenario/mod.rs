@@ -58,10 +58,6 @@ pub struct Scenario {
 pub struct Phase {
     pub name: String,
     pub at_seconds: u32,
-    /// The source of a tip of this phase gives up if it has posted nothing after this time. That spares
-    /// the load generator and the gateways its further retries. It is off because real sources search for
-    /// about 20 s. Turn it on for load far beyond the network's limit: see `journal/load-generator.md`.
-    pub search_timeout_seconds: Option<NonZeroU32>,
 }
 
 fn get_default_drain_timeout() -> f64 {
@@ -413,11 +409,6 @@ impl Scenario {
             fault.validate(self).with_context(|| format!("faults[{index}] is invalid"))?;
         }
         Ok(())
-    }
-
-    /// Returns `None` before the first of `phases`.
-    pub fn find_phase(&self, second: u32) -> Option<&Phase> {
-        self.phases.iter().rfind(|phase| phase.at_seconds <= second)
     }
 
     /// Returns the seconds of the phases that `names` gives as `NAME` or as `FIRST..LAST`.
