@@ -7,7 +7,13 @@ from pathlib import Path
 
 from .clients import EXIT_PENDING, EXIT_REFUSED
 from .network import PROGRAM, SHORT_PARAMETERS, Shape, run_network
-from .procedure import run_procedure, upgrade_in_place, upgrade_to_reserves, upgrade_without_outage
+from .procedure import (
+    run_procedure,
+    upgrade_in_place,
+    upgrade_to_layer_order,
+    upgrade_to_reserves,
+    upgrade_without_outage,
+)
 
 
 def main() -> None:
@@ -19,6 +25,7 @@ def main() -> None:
     modes.add_argument("--two-cascades", action="store_true", help="start with two old cascades")
     modes.add_argument("--in-place", action="store_true", help="upgrade the only, active cascade")
     modes.add_argument("--reserves", action="store_true", help="then add reserve cascades")
+    modes.add_argument("--layer-order", action="store_true", help="then move to the new order")
     arguments = parser.parse_args()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     old_program, program = arguments.old_program.resolve(), PROGRAM
@@ -30,6 +37,8 @@ def main() -> None:
         procedure = upgrade_in_place if arguments.in_place else upgrade_without_outage
         if arguments.reserves:
             procedure = upgrade_to_reserves
+        if arguments.layer_order:
+            procedure = upgrade_to_layer_order
         counts = run_procedure(procedure, network, program, arguments.sources)
     print(
         f"passed: {counts[0]} saved and {counts[EXIT_PENDING]} resumed tips arrived once each, "

@@ -102,14 +102,17 @@ class Network:
             if has_bandwidth_option:
                 options += " --bandwidth-mbit 1000"
             self.get_output(program, f"relay init {options} --network authority/client.toml")
-        options = f"--groups {shape.group_count} --group-size {shape.group_size}"
-        descriptors = " ".join(f"{name}/descriptor.toml" for name in names)
-        self.publish_changes(f"{subcommand} {options} --parameters parameters.toml {descriptors}")
+        self.publish_cascades(subcommand, names)
         for name in names:
             self.start_relay(name, program)
         for start in range(0, len(names), size):
             self.cascades.append(names[start : start + size])
             self.wait_until_up(len(self.cascades) - 1)
+
+    def publish_cascades(self, subcommand: str, names: list[str]) -> None:
+        options = f"--groups {self.shape.group_count} --group-size {self.shape.group_size}"
+        descriptors = " ".join(f"{name}/descriptor.toml" for name in names)
+        self.publish_changes(f"{subcommand} {options} --parameters parameters.toml {descriptors}")
 
     def start_relay(self, name: str, program: Path) -> None:
         with (self.root / name / "relay.log").open("ab") as log:

@@ -69,7 +69,7 @@ def upgrade_without_outage(clients: Clients, program: Path) -> None:
 
 def upgrade_to_reserves(clients: Clients, program: Path) -> None:
     """The old program must be of release 0.4, whose sources use only the active cascade."""
-    network, old_program = clients.network, clients.programs["late"]
+    network = clients.network
     upgrade_without_outage(clients, program)
     network.add_cascades("cascade add", program, 1)
     network.publish_changes("cascade reserve 1 2")
@@ -77,6 +77,25 @@ def upgrade_to_reserves(clients: Clients, program: Path) -> None:
     logger.info("replacing the open reserve cascade")
     network.drain_cascade(1)
     wait_for_open_set(clients, [0, 2])
+    send_tips_with_old_program(clients)
+
+
+def upgrade_to_layer_order(clients: Clients, program: Path) -> None:
+    """The old program must be of release 0.4, whose clients need no upgrade for this."""
+    network = clients.network
+    upgrade_in_place(clients, program)
+    logger.info("replacing cascade 0 by one with the same relays")
+    network.publish_cascades("cascade add", network.cascades[0])
+    network.cascades.append(network.cascades[0])
+    network.wait_until_up(1)
+    activate_cascade(network, 1)
+    network.drain_cascade(0)
+    network.publish_changes("cascade remove 0")
+    send_tips_with_old_program(clients)
+
+
+def send_tips_with_old_program(clients: Clients) -> None:
+    network, old_program = clients.network, clients.programs["late"]
     network.copy_config("old-source")
     line = format_source_command("old-source", "send --to late")
     for body in (f"tip {index} of an old source" for index in range(5)):
@@ -139,7 +158,7 @@ def run_procedure(
         procedure(clients, program)
         clients.wait_for_runs()
     for mailbox in MAILBOXES:
-        # A newsroom of 0.1 skips the tips of later sources, and gets them after its upgrade.
+        # A newsroom of 0.1 skips some tips of later sources, and gets them after its upgrade.
         if " 0.1." not in network.get_output(clients.programs[mailbox], "--version"):
             clients.check_delivery(mailbox)
         clients.programs[mailbox] = program
