@@ -34,6 +34,9 @@ On one machine, 275 packets/s met a limit of about 195. Without the setting, 96%
 In the third rehearsal the network refused nothing, so that run did not test the generator under retries. It offered 14,723 of 15,000 packets/s and
 skipped the rest. It also skipped 0.08% of the rise's tips, which count as not saved.
 
+The full run's last step planned 100,000 packets/s. The generator offered 70,749 and skipped 29,644, and the network saved 62,699. No machine had over
+80% of its files open or lagged by over 1.8 s in that step, against 100% and 26 s in the second rehearsal. The machines differed between the runs.
+
 ## From a quarter to the full size
 
 | What grows | Finding |
