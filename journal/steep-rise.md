@@ -60,7 +60,11 @@ too low for either forecast to open anything, so by reading this race is older t
 
 One run of 12 cascades had the full slope, up to 5,000 tips/s. The set had 10 cascades after 4.2 s and all 12 after 4.7 s, and the first two cascades' largest batches of the rise had 2,677 and 3,223 tips. The model gives 4.9 s and 3,300.
 No tip was late, and the slowest of the rise took 22.8 s. **That time is not this change's own gain:** the build also mixes differently, and a batch computed for 0.33 s instead of 1.49 s. No cascade was slow enough
-to shed more than a few sources, so the new shedding has not been measured with real relays.
+to shed more than a few sources.
+
+The full stand-in (`stand-in.md`) listed 11 cascades after 4.3 s and all 48 after 8.5 s, and no tip of the rise was late in the first two. **But shedding did not save a cascade whose member suddenly starved.** Cascade 2 took
+413 tips/s until 5 s before it left the set, while its entry's time grew from 4 to 16 s. The prediction takes only half of a batch's excess at first, and counts the entry's agreement as a constant 1 s. Decisions took 10 to 16 s
+in that cascade and three others. Measuring that time is the next step.
 
 ## Shedding
 
