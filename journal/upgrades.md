@@ -83,6 +83,9 @@ newsrooms kept the old program until the end.
 | 0.4 | `--two-cascades` | | 4,987 | 0 | 0 |
 | 0.4 | `--reserves` | | 3,383 | 0 | 0 |
 
+On 5a8a0a74, `--in-place` passed again from 0.1, 0.2, 0.3 and 0.4, with 196, 167, 213 and 168 tips, of which 29 to 36 for
+one mailbox were in flight.
+
 Single checks with the released programs, which the harness does not have:
 
 - **A newsroom of 0.1, and `retention_hours = 0`.** It skipped three tips of the Python client, and had them after its upgrade.
