@@ -57,6 +57,33 @@ certificates, and 28 to 30 ms for the packet. They are now separate tasks, but t
 12.3 ms, which was not worth a forced header. Slowed 4 times at a load of about 150, the certificates took 228 to 321 ms, and the first packet 111 to 153 ms.
 One pairing check for the three certificates then took 193 to 243 ms instead of 228 to 321 ms (three runs each, not interleaved, the later ones at a load of 35 to 62).
 
+### The first packet
+
+The browser first runs WebAssembly unoptimized, so the first packet took about 1.6 times as long as later ones. The page now decodes two cascades' keys, and computes a
+pairing and a packet that it discards, while it waits for the mirror. The build also specializes blst's field arithmetic, with the forced header that was rejected above.
+
+| Slowed 4 times, in ms, at a load of 25 to 66 | Runs | The members' keys | Certificates | Packet | The last two together |
+|---|---|---|---|---|---|
+| Before | 6 | 160 to 189 | 161 to 263 | 135 to 190 | 305 to 442 |
+| With the warm-up | 3 | During the wait | 212 to 252 | 98 to 228 | 310 to 480 |
+| And the header | 6 | During the wait | 188 to 225 | 94 to 117 | 290 to 329 |
+
+Three of the first row's runs were at a load of up to 83, and the other three alternated with the last row's. No idle machine was measured. The page was usable after 1.1 to 1.6 s,
+and the tab's longest task took 64 ms.
+
+**A packet takes about 100 ms, but with its certificates it still exceeds 300 ms in four of six runs.** The first cover packet pays for them, 2 to 3 s after the page opens.
+A tip pays only if it is the page's first packet for its cascade and epoch, which is usual with many open cascades. A cascade that the page has not prepared adds its keys.
+
+| Tried on the cryptography alone | Outcome |
+|---|---|
+| `opt-level = 3` for AES, GHASH and `subtle` | No gain |
+| Higher thresholds for inlining and unrolling in all of blst | No gain, and 98 KB more |
+| Inlining blst's multiplication, addition and subtraction | A pairing takes 8 ms instead of 10 in Chromium, and about the same in Firefox. The page grows by 3 KB. |
+| Unrolling those too | No further gain |
+
+What remains is the batched pairing check, of about 47,000 field multiplications by my count. Random factors of 64 bits instead of 128 would save a twelfth. A second worker could
+build the packet meanwhile. Neither is built.
+
 ## Stalling bridges
 
 The core asks f+1 members and then waits 20 s, so one dead member and a stalling bridge could cost that. A handshake is now repeated through

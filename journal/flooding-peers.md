@@ -52,6 +52,15 @@ None of the three changes has an alternating measurement on real relays. [link-w
 
 The lab's flooder needed no change for these rules. It requests every object 100 times a second and sends junk at its link's rate, so it takes whatever these rules allow.
 
+## Omitted heartbeats
+
+Under change 3, one missing heartbeat gave every peer its whole share. So a flooder could omit its own, or profit from a dead member. The lab's `omit_heartbeats` tries that. In a simulated group
+at 200 tips/s, the busiest flooder sent 459 KB per tip instead of 317, whether one or both omitted them. The tips were no later: at 2,500 tips/s under `flood` and `stall`, the slowest took
+17.3 s from its receipt instead of 17.2, as the mean of four pairs. But the simulator has no router queues, and [production links](link-waits.md) lost up to 3 s with whole shares.
+
+Now the whole share goes only to the remaining members of a group that lacks the heartbeats of f. Those are honest, and each is needed. Beside one dead member, the shares follow the load, as
+they always have beside silent members. The cost is that a former flooder stays at its smaller share if one member dies while another turns silent. This was not run between machines.
+
 ## Rejected on paper
 
 | Option | Why |

@@ -12,15 +12,42 @@ from typing import Literal
 from urllib.parse import urlsplit
 
 Behavior = Literal["forward", "ignore_handshake", "stall", "corrupt", "withhold_receipts"]
-# Before its first packet, a client sends only shorter messages.
-PACKET_BYTES = 2048
+TEXT_OPCODE = 1
+# After its ClientHello, a client that makes no HTTP request sends at most this on one connection.
+MAX_HANDSHAKE_END_BYTES = 128
+
+
+class RequestDetector:
+    """Reads a client's WebSocket frames. A post gets a receipt, and so does an inclusion query."""
+
+    def __init__(self) -> None:
+        self.buffer = b""
+        self.message_lengths: list[int] = []
+        self.has_request = False
+
+    def append_data(self, data: bytes) -> None:
+        self.buffer += data
+        if self.buffer.startswith(b"GET"):
+            if b"\r\n\r\n" not in self.buffer:
+                return
+            self.buffer = self.buffer.partition(b"\r\n\r\n")[2]
+        while len(self.buffer) >= 6:
+            length, header_length = self.buffer[1] & 127, 6
+            if length == 126:
+                length, header_length = int.from_bytes(self.buffer[2:4], "big"), 8
+            if len(self.buffer) < header_length + length:
+                return
+            is_new_connection = self.buffer[0] & 15 == TEXT_OPCODE
+            self.message_lengths = [] if is_new_connection else [*self.message_lengths, length]
+            self.has_request |= sum(self.message_lengths[1:]) > MAX_HANDSHAKE_END_BYTES
+            self.buffer = self.buffer[header_length + length :]
 
 
 class BridgeHandler(socketserver.BaseRequestHandler):
     request: socket.socket
     server: "LyingBridge"
 
-    def alter_response(self, data: bytes, has_posted: bool) -> bytes:
+    def alter_response(self, data: bytes, has_request: bool) -> bytes:
         behavior = self.server.behavior
         if behavior == "forward":
             data = data[: max(0, self.server.max_forwarded_bytes - self.server.forwarded_bytes)]
@@ -28,22 +55,22 @@ class BridgeHandler(socketserver.BaseRequestHandler):
             return data
         if behavior != "ignore_handshake" and data.startswith(b"HTTP/"):
             return data
-        if behavior == "withhold_receipts" and not has_posted:
+        if behavior == "withhold_receipts" and not has_request:
             return data
         self.server.lie_counts[behavior] += 1
         return data[:-1] + bytes([data[-1] ^ 1]) if behavior == "corrupt" else b""
 
     def handle(self) -> None:
         with suppress(OSError), socket.create_connection(self.server.target) as bridge:
-            has_posted = False
+            detector = RequestDetector()
             self.server.clients.append(self.request)
             while data := (sender := select.select([bridge, self.request], [], [])[0][0]).recv(
                 65536
             ):
                 if sender is bridge:
-                    self.request.sendall(self.alter_response(data, has_posted))
+                    self.request.sendall(self.alter_response(data, detector.has_request))
                     continue
-                has_posted |= len(data) > PACKET_BYTES
+                detector.append_data(data)
                 bridge.sendall(data)
 
 
