@@ -95,7 +95,7 @@ of its bandwidth that this peer needs when the cascade is fully loaded. It reads
 that, and QUIC's flow control then stops the peer from sending more.
 
 A peer gets 1.1 times what the open batches need, and at least half of its share. It may save up 8 s of that and use it at
-once. A member that is catching up, or cannot reach another, gives the whole share. The metric
+once. A member that is catching up gives the whole share, and so does one whose group [needs that peer](flooding-peers.md#omitted-heartbeats). The metric
 `qmix_throttled_frames_total` counts the messages that had to wait.
 
 | Peer | Share for bulk messages | Flow control window, at most 64 MiB | Control messages |
