@@ -176,3 +176,37 @@ impl TableHeader {
         Some(replies)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use qmix_crypto::MerkleTree;
+
+    use super::*;
+
+    /// Rows 0 and 1 have padding blocks, and row 2 is the longest.
+    #[test]
+    fn change_of_any_byte_invalidates_a_row_of_any_length() {
+        let origin = ReplyOrigin { epoch: Epoch(1), has_omitted_predecessor: false };
+        let block: Block = [7; BLOCK_BYTES];
+        let hash_replies = |count| hash_row(&vec![origin; count], &vec![&block; count]);
+        let tree = MerkleTree::new((0..3).map(hash_replies).collect());
+        let header =
+            SectionHeader { row_count: 3, block_count: 3, hash_index: 0, root: tree.root() };
+        for index in 0..3 {
+            let prefix = RowPrefix { proof: tree.get_proof(index), origins: vec![origin; index] };
+            let mut row = borsh::to_vec(&prefix).unwrap();
+            row.resize(BLOCK_BYTES, 0);
+            row.extend(block.repeat(index));
+            row.resize(3 * BLOCK_BYTES, 0);
+            assert_eq!(header.verify_row(index as u32, &row).unwrap().len(), index);
+            for offset in 0..row.len() {
+                row[offset] ^= 1;
+                assert!(
+                    header.verify_row(index as u32, &row).is_none(),
+                    "row {index}, byte {offset}"
+                );
+                row[offset] ^= 1;
+            }
+        }
+    }
+}
