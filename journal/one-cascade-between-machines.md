@@ -298,3 +298,7 @@ Can the default rise to 3,500, or to 5,000 on 2,400 Mbit/s? All runs used the sa
 
 The replies' run had a million replies and 200 new ones a second. Its 19,658 checks, at 110 a second, took 1.4 s at the median and 2.5 s at most, with up to 618 KB. None failed.
 The exits had GFNI, and the largest relay took 2.7 GiB.
+
+## Release 0.5
+
+Does one cascade carry its default rate under a flood now that each layer is its own job, and does it carry 3,500 tips/s? The figures in the manual predate that change.
