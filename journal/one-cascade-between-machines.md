@@ -302,3 +302,59 @@ The exits had GFNI, and the largest relay took 2.7 GiB.
 ## Release 0.5
 
 Does one cascade carry its default rate under a flood now that each layer is its own job, and does it carry 3,500 tips/s? The figures in the manual predate that change.
+
+The build was 9474b1a3. The three runs shared 21 machines of eight cores with IFMA, in this order. Members 2 and 3 of every group flood and stall from 20 s on. None lost, repeated or altered a tip.
+
+| Tips/s | `admission_rate` | Saved | Over 30 s | Slowest, from submission / receipt | Hosts took, mean / most |
+|---|---|---|---|---|---|
+| 3,000 | 3,060, the default | **99.875%** | 0 | 23.7 / 18.9 s | 4 / 17% |
+| 3,500 | 3,570 | 99.916% | 0 | 25.2 / 20.2 s | 5 / 27% |
+| 5,000, on 2,400 Mbit/s | 5,100 | **90.2%** | **704** | **33.8** / 27.9 s | 6 / 30% |
+
+**3,500 tips/s passed for the first time, but the default stays.** It is one run with one faulty pair, whose saved share has no margin. The default rate's own run refused 272 tips, and I did not find out why.
+The attack search has not run at 3,570, and the peak had late tips at 2,857 a cascade. The hosts took less than in the runs above, so the gain is not separated from them.
+
+The table of the run at 3,500:
+
+| Seconds of a tip | Half | 90% | 99% | Last | Limit |
+|---|---|---|---|---|---|
+| from submission to receipt | 2.6 | 3.4 | 4.1 | 6.3 | 1.7 |
+| from receipt to inbox | 16.3 | 18.1 | 19.3 | 20.2 | 8.1 |
+| in all | 19.0 | 20.9 | 22.3 | 25.2 | 9.9 |
+| from publication to inbox | 1.2 | 1.7 | 2.1 | 2.8 | 0.2 |
+
+| Seconds from a batch's first report until an honest member had | Half | 90% | 99% | Last | Limit |
+|---|---|---|---|---|---|
+| entry decision | 1.1 | 1.2 | 2.7 | 2.8 | 0.9 |
+| entry layers | 3.9 | 5.1 | 5.9 | 6.0 | 2.1 |
+| entry certificate | 4.3 | 5.5 | 6.2 | 6.2 | 2.4 |
+| middle decision | 6.3 | 7.7 | 10.0 | 10.1 | 3.6 |
+| middle layers | 8.1 | 9.5 | 10.2 | 10.3 | 3.9 |
+| middle certificate | 8.6 | 10.1 | 10.6 | 10.6 | 4.4 |
+| exit decision | 10.8 | 12.4 | 13.0 | 13.0 | 5.6 |
+| exit layers | 13.0 | 14.4 | 15.3 | 15.3 | 5.6 |
+| exit certificate | 14.2 | 15.8 | 16.3 | 16.4 | 6.2 |
+
+The limits are for the median, with instant machines and unlimited bandwidth. That of a batch is the link delay on its measured critical path. A receipt takes 4 delays, whose mean is 173 ms, and a tip waits for half of the batch interval of 3.5 s. A source adds 6 such delays, and a newsroom 1.
+
+| Share of a relay machine (21 in all) | Mean | 90th percentile | Highest |
+|---|---|---|---|
+| Relays computing | 16% | 20% | 22% |
+| Other work | 8% | 11% | 12% |
+| Taken by the host | 5% | 14% | 27% |
+| Waiting for the disk | 0% | 1% | 1% |
+| Idle | 71% | 82% | 83% |
+| Sending, of its relays' bandwidth | 47% | 63% | 64% |
+
+| Critical path of 31 of 31 batches, mean s | Total | Link delay | Waiting for the link | Computing | Waiting for a core | Disk | Timers | Unexplained |
+|---|---|---|---|---|---|---|---|---|
+| entry | 3.74 | 2.19 | 1.06 | 0.14 | 0.12 | 0.01 | 0.21 | 0.00 |
+| middle | 3.62 | 1.75 | 1.52 | 0.17 | 0.16 | 0.00 | 0.03 | 0.00 |
+| exit | 5.13 | 2.13 | 2.19 | 0.24 | 0.23 | 0.08 | 0.08 | 0.19 |
+| all | 12.49 | 6.07 | 4.77 | 0.54 | 0.52 | 0.09 | 0.31 | 0.19 |
+| all, in the slowest tenth of the batches | 16.04 | 6.59 | 6.97 | 0.72 | 0.83 | 0.15 | 0.78 | 0.00 |
+| all, in the slowest: batch 11 of cascade 0 | 16.27 | 7.43 | 6.48 | 0.68 | 0.83 | 0.17 | 0.68 | 0.00 |
+
+The slowest member was relay-0-2-0, on machine 7. It held each batch for 0.73 s, and the median member for 0.36 s: 0.64 s for its links, 0.05 s computing, 0.03 s for a core and 0.00 s for its disk. Its host took 1% of the machine's processor time.
+
+No client machine was starved.

@@ -312,3 +312,59 @@ The slowest member was relay-4-0-4, on machine 25. It held each batch for 2.64 s
 
 Batches waited 2.6 s for a core above. Does the peak pass now that each layer is sent before the next starts? The method is the same, but the newsrooms have 22 machines
 of six cores, so that none shares connections.
+
+**It failed: 2,902 tips (0.05%) took over 30 s, and the slowest 34.9 s, or 30.1 s from its receipt.** The build was 9474b1a3. All 6,200,804 tips were saved, and none was lost, repeated or altered.
+
+| Seconds of a tip | Half | 90% | 99% | Last | Limit |
+|---|---|---|---|---|---|
+| from submission to receipt | 2.5 | 3.5 | 4.6 | 11.0 | 1.7 |
+| from receipt to inbox | 13.1 | 16.6 | 19.5 | 30.1 | 8.0 |
+| in all | 15.7 | 19.5 | 22.7 | 34.9 | 9.7 |
+| from publication to inbox | 0.7 | 1.2 | 2.6 | 5.8 | 0.2 |
+
+| Seconds from a batch's first report until an honest member had | Half | 90% | 99% | Last | Limit |
+|---|---|---|---|---|---|
+| entry decision | 1.1 | 1.3 | 2.7 | 3.6 | 0.9 |
+| entry layers | 3.8 | 5.3 | 7.3 | 9.9 | 2.3 |
+| entry certificate | 4.3 | 5.8 | 7.7 | 9.9 | 2.6 |
+| middle decision | 5.9 | 7.6 | 9.9 | 11.6 | 3.6 |
+| middle layers | 7.2 | 9.6 | 11.8 | 18.0 | 4.1 |
+| middle certificate | 7.6 | 10.2 | 12.3 | 18.1 | 4.4 |
+| exit decision | 9.3 | 11.8 | 14.0 | 19.4 | 5.4 |
+| exit layers | 10.7 | 13.9 | 16.3 | 22.2 | 5.8 |
+| exit certificate | 11.4 | 14.7 | 17.3 | 22.4 | 6.1 |
+
+The limits are for the median, with instant machines and unlimited bandwidth. That of a batch is the link delay on its measured critical path. A receipt takes 4 delays, whose mean is 173 ms, and a tip waits for half of the batch interval of 3.5 s. A source adds 6 such delays, and a newsroom 1.
+
+| Share of a relay machine (147 in all) | Mean | 90th percentile | Highest |
+|---|---|---|---|
+| Relays computing | 13% | 19% | 24% |
+| Other work | 10% | 14% | 17% |
+| Taken by the host | 10% | 20% | 47% |
+| Waiting for the disk | 0% | 1% | 2% |
+| Idle | 66% | 78% | 86% |
+| Sending, of its relays' bandwidth | 33% | 46% | 58% |
+
+| Critical path of 686 of 686 batches, mean s | Total | Link delay | Waiting for the link | Computing | Waiting for a core | Disk | Timers | Unexplained |
+|---|---|---|---|---|---|---|---|---|
+| entry | 4.04 | 2.33 | 1.04 | 0.10 | 0.39 | 0.02 | 0.15 | 0.01 |
+| middle | 3.32 | 1.65 | 1.27 | 0.11 | 0.24 | 0.00 | 0.04 | 0.01 |
+| exit | 3.92 | 1.90 | 1.46 | 0.14 | 0.24 | 0.07 | 0.04 | 0.07 |
+| all | 11.28 | 5.89 | 3.77 | 0.35 | 0.87 | 0.08 | 0.23 | 0.09 |
+| all, in the slowest tenth of the batches | 15.86 | 6.93 | 6.25 | 0.40 | 1.65 | 0.12 | 0.26 | 0.24 |
+| all, in the slowest: batch 78 of cascade 3 | 22.30 | 7.04 | 7.84 | 0.41 | 6.56 | 0.13 | 0.31 | 0.00 |
+
+The slowest member was relay-0-0-3, on machine 63. It held each batch for 0.93 s, and the median member for 0.24 s: 0.56 s for its links, 0.04 s computing, 0.32 s for a core and 0.01 s for its disk. Its host took 19% of the machine's processor time.
+
+| Phase | Seconds | Packets/s offered / saved / refused / skipped by the generator | Entry groups accepted | Tips | Saved | Slowest receipt | To the inbox: half / 99% / last | Lost | Late | Cascades with most | Exempt | Result |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| load | 0 to 320 | 19378 / 19378 / 0 / 0 | 20031 | 6200804 | 100.000% | 11.0 | 15.7 / 22.7 / 34.9 | 0 | 2902 | 2902 in 3 | 0 | FAILED |
+| load, healthy client machines | | | | 5587151 | 100.000% | 11.0 | 15.8 / 22.6 / 34.9 | 0 | 2601 | 2601 in 3 | 0 | FAILED |
+
+![The peak](images/peak-0.5.png)
+
+- All late tips were in cascade 3. From 265 to 305 s, two of its honest entry members lost 41 and 44% of their processors, and up to 77% in single seconds. The slowdown began before its epoch changed.
+  The slowest batch's 7.8 s of waiting for links were not traced to those members.
+- The wait for a core fell from 2.6 to 0.9 s, and the median tip from 18.2 to 15.7 s. These machines have AVX-512 and the last ones did not, so that is not the change's own gain.
+- The flooded cascade had no late tip, and no newsroom shared connections.
+- Seven cascades at 93% of their rate have no room for a slow one's load. The largest wait after the delays is now for links, with 3.8 of 11.3 s.
