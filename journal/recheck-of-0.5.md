@@ -53,12 +53,12 @@ killed, paused, wiped and rolled back in turn. One or both bridges are killed ab
 3. 75 s later, 3 to 5 honest members of the active cascade are paused for 25 s.
 
 A run fails if it lacks one of these events. `test_reserve_checks.py` changes a correct record in 33 ways, and requires the
-matching violation for each.
+matching violation for each. Removing, repeating and moving one tip each in the record of run 7 was detected too.
 
 ## Runs
 
 These are all of them, with the development build on one shared 32-core machine. Runs 1 to 3 and 5 had no idle processor for
-most of their time, with 100 to 1,100 runnable threads, and runs 2 and 5 had a low priority.
+most of their time, with 100 to 1,100 runnable threads, and runs 2 and 5 had a low priority. Runs 7 and 8 ran together.
 
 | Run | Code | Seed, options | Saved tips, and pages' tips | Refused | Replies | Standard tips over 30 s, slowest | Exit code |
 |---|---|---|---|---|---|---|---|
@@ -68,6 +68,8 @@ most of their time, with 100 to 1,100 runnable threads, and runs 2 and 5 had a l
 | 4 | Between | 2, one cascade, crashes | 1,012 | 700 | 99 | 0, 14.3 s | 0 |
 | 5 | Between | 2, reserves, 1% loss | 1,178 and 4 | 2,188 | 128 | 92, 249 s | **1** |
 | 6 | 5a8a0a74 | 2, reserves, large, 1% loss | 3,812 and 71 | 222 | 128 | 80, 50.9 s | **1** |
+| 7 | 5a8a0a74 | 3, two active, one reserve | 3,225 and 27 | 395 | 128 | 208, 38.4 s | **2** |
+| 8 | 5a8a0a74 | 4, one cascade, cheaters, 1% loss | 4,494 | 993 | 128 | 146, 44.5 s | **2** |
 
 **No run lost, repeated, altered or misrouted a saved tip or a reply,** delivered a refused tip, or had a batch of under 1,000
 packets. Every large packet arrived within 118 s. In run 6 the set went through a failover, an opening, a closing, a second
@@ -81,7 +83,12 @@ failover and the active cascade's return. The failures were these:
 | 3 | A relay ended while it was paused, or at once afterwards, without a line in its log. | **Unknown.** The kernel logged no fault and no lack of memory, and the relay starts from that disk. The check now records the exit code. |
 | 3 | One `resume` of a large packet was refused for an overload. The tip stayed in the outbox. | The cascade's processors were too slow. The check resumes only once. |
 | 6 | **A page showed a tip as Pending for 400 s after a reload,** although it had arrived after 33 s. | Read, not reproduced: a page retries its unsettled packets in order, cover included, in every second slot. At an interval of 120 s, each earlier one costs 4 minutes. Not fixed. |
-| 2, 3, 5, 6 | Late tips, openings without a surge, and failovers with no reserve left | The relays reported slow processors, and a cascade that refuses tips counts as loaded. Run 6 had mostly 1 to 20% of the processors idle. No run had an idle machine, so another cause is not excluded. |
+| 2, 3, 5 to 8 | Late and refused tips, openings without a surge, and failovers with no reserve left | Probably the saturated machine; see below. A cascade that refuses tips counts as loaded. |
+| 7 | The closing began 155 s after the surge, where the check allows 150. | Probably the surge's refused sources, which ran for 22 s more |
+
+**No run with reserves has passed, and none had an idle machine.** In runs 6 to 8, every late tip had at most 7% of the processors
+idle in the 30 s after its receipt. The 3,791 tips with 15% or more took at most 15.8 s. Surges and floods themselves load the
+machine, so this does not show that they keep the bound on an idle one.
 
 In run 5, a starved cascade that had just recovered left and entered the set four times in 9 s, and took tips meanwhile.
 Its exit group then needed 146 s for one batch, with one member tampering and one crashing. Other exit groups needed up to 35 s then.
